@@ -56,11 +56,19 @@ public final class Limits {
     }
 
     public static boolean fitsBatch(int itemCount, long byteCount) {
-        return itemCount == 1 || (itemCount <= MAX_BATCH_ITEMS && byteCount <= MAX_BATCH_BYTES);
+        return fitsBatch(itemCount, MAX_BATCH_ITEMS, byteCount);
+    }
+
+    public static boolean fitsBatch(int itemCount, int maxItemCount, long byteCount) {
+        return itemCount == 1 || (itemCount <= maxItemCount && byteCount <= MAX_BATCH_BYTES);
     }
 
     public static void checkBatchSize(int itemCount, long byteCount) {
-        if (!fitsBatch(itemCount, byteCount)) {
+        checkBatchSize(itemCount, MAX_BATCH_ITEMS, byteCount);
+    }
+
+    public static void checkBatchSize(int itemCount, int maxItemCount, long byteCount) {
+        if (!fitsBatch(itemCount, maxItemCount, byteCount)) {
             throw new InvalidInputException(
                     ErrorCode.BATCH_TOO_LARGE,
                     String.format(
@@ -68,7 +76,7 @@ public final class Limits {
                             "the atomic batch has %d items, with %d bytes of sort keys and values; the limits are %d and %d",
                             itemCount,
                             byteCount,
-                            MAX_BATCH_ITEMS,
+                            maxItemCount,
                             MAX_BATCH_BYTES));
         }
     }

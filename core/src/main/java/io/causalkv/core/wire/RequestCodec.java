@@ -126,7 +126,7 @@ public final class RequestCodec {
             case WRITE_BATCH ->
                 new Request.Write(
                         id,
-                        WriteItemCodec.readBatch(input),
+                        WriteItemCodec.readBatch(input, Limits.MAX_BATCH_ITEMS),
                         readClientContext(input),
                         input.isReadable() && input.readBoolean());
             case SCAN -> readScan(input, id);

@@ -44,8 +44,8 @@ public final class WriteItemCodec {
     }
 
     /** Reads a batch, and refuses one that exceeds the limits or whose keys do not ascend. */
-    public static List<WriteItem> readBatch(ByteBuf input) {
-        int itemCount = 1 + Fields.readVarInt(input, Limits.MAX_BATCH_ITEMS - 1);
+    public static List<WriteItem> readBatch(ByteBuf input, int maxItemCount) {
+        int itemCount = 1 + Fields.readVarInt(input, maxItemCount - 1);
         var items = new WriteItem[itemCount];
         items[0] = readState(input, Fields.readKey(input));
         long byteCount = items[0].getByteCount();
@@ -63,7 +63,7 @@ public final class WriteItemCodec {
         if (itemCount == 1) {
             throw Fields.createMalformed("a batch has itemCount=1; expected at least 2");
         }
-        Limits.checkBatchSize(itemCount, byteCount);
+        Limits.checkBatchSize(itemCount, maxItemCount, byteCount);
         return List.of(items);
     }
 }

@@ -25,7 +25,9 @@ import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.Entry;
 import io.causalkv.protocol.transaction.TransactionCounter;
+import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -60,6 +62,23 @@ class TransactionServiceTest {
         assertThat(cluster.getCount(0, TransactionCounter.DECISIONS)).isLessThanOrEqualTo(5);
         cluster.assertValueEverywhere(KEY, "0");
         assertThat(cluster.nodes.getNode(0).getProtocol().isDrained()).isTrue();
+    }
+
+    @Test
+    void keepsUpWithABacklogOfReceiptsAtADistantQuorum() {
+        cluster.injectFault(
+                Fault.LinkAction.delayMessages(Scope.EVERYTHING, Fault.Direction.INBOUND, 200 * MILLISECOND), 60 * SECOND, 0);
+
+        List<CompletableFuture<Reply>> replies = IntStream.range(0, 12_000)
+                .mapToObj(index -> cluster.startTransaction(0, INCREMENT.withReceipt(createReceipt(index))))
+                .toList();
+
+        assertThat(replies)
+                .allMatch(reply -> toOutcome(cluster.awaitReply(reply)).isApplied());
+        assertThat(cluster.getCount(0, TransactionCounter.DECISIONS)).isLessThanOrEqualTo(4);
+        cluster.injectFault(NodeAction.KILL, SECOND, 0, 1, 2);
+        cluster.runFor(10 * SECOND);
+        cluster.assertValueEverywhere(KEY, "12000");
     }
 
     @Test

@@ -171,7 +171,7 @@ final class Cycle {
             itemCount += replaced == null ? 1 : 0;
             byteCount += item.getByteCount() - (replaced == null ? 0 : replaced.getByteCount());
         }
-        if (!Limits.fitsBatch(itemCount, byteCount)) {
+        if (!Limits.fitsBatch(itemCount, Decision.MAX_ITEMS, byteCount)) {
             isFull = true;
             return FULL;
         }

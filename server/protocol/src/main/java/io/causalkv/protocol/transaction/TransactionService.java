@@ -2,7 +2,6 @@ package io.causalkv.protocol.transaction;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
-import io.causalkv.core.Limits;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.consensus.ConsensusService;
@@ -34,7 +33,7 @@ public final class TransactionService implements TransactionHandler {
     private static final int WAIT_TIMEOUT_COUNT = 2;
 
     /** More could not all run before their deadline. */
-    private static final int MAX_PARTITION_REQUESTS = 16 * Limits.MAX_BATCH_ITEMS;
+    private static final int MAX_PARTITION_REQUESTS = 4 * Decision.MAX_ITEMS;
 
     private static final long RETRY_INTERVAL_MICROS = 1_000;
     private static final byte[] LOWEST_SORT_KEY = {};
