@@ -100,7 +100,8 @@ final class TransactionOperation extends Operation {
     Request createRequest(long id, boolean lastResort, long nowMicros) {
         context = session.getContext();
         dispatcher.recordValueSize(key.getLocator(), byteCount);
-        return new Request.Transact(id, transaction, context);
+        long startMicros = session.isStable() ? SessionState.NOT_STARTED : session.getStartMicros();
+        return new Request.Transact(id, transaction, context, startMicros);
     }
 
     @Override

@@ -247,18 +247,9 @@ public sealed interface Reply {
     record Done(long id, Context context) implements Reply {}
 
     /** The result of a transaction. The context covers all that it read and wrote. */
-    record Transacted(long id, Context context, TransactionOutcome outcome, long lossMicros) implements Reply {
-        public Transacted(long id, Context context, TransactionOutcome outcome) {
-            this(id, context, outcome, 0);
-        }
-
+    record Transacted(long id, Context context, TransactionOutcome outcome) implements Reply {
         public Transacted withContext(Context changed) {
-            return new Transacted(id, changed, outcome, lossMicros);
-        }
-
-        @Override
-        public Transacted withLossMicros(long timeMicros) {
-            return new Transacted(id, context, outcome, timeMicros);
+            return new Transacted(id, changed, outcome);
         }
     }
 

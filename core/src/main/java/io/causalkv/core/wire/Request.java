@@ -214,8 +214,16 @@ public sealed interface Request {
     /**
      * Answered by {@link Reply.Transacted}. Every failure other than {@link io.causalkv.core.ErrorCode#WRITE_ABORTED}
      * means that this attempt has no effect, now or later.
+     *
+     * @param sessionStartMicros the leader refuses the transaction if this is not after an accepted loss in its partition, since a
+     *     client that refused the reply (see {@link Reply#lossMicros}) could not undo the writes
      */
-    record Transact(long id, Transaction transaction, Context context) implements WithContext {
+    record Transact(long id, Transaction transaction, Context context, long sessionStartMicros) implements WithContext {
+        /** Creates the request of a session that no accepted loss affects. */
+        public Transact(long id, Transaction transaction, Context context) {
+            this(id, transaction, context, Long.MAX_VALUE);
+        }
+
         /** Returns the key that determines the shard and the access rights. */
         public Key key() {
             return transaction.getKey();
@@ -223,7 +231,7 @@ public sealed interface Request {
 
         @Override
         public Request withContext(Context changed) {
-            return new Transact(id, transaction, changed);
+            return new Transact(id, transaction, changed, sessionStartMicros);
         }
     }
 

@@ -87,6 +87,7 @@ public final class RequestCodec {
         } else if (request instanceof Request.Transact transact) {
             TransactionCodec.writeTransaction(writeHeader(output, TRANSACT, request), transact.transaction());
             writeContext(output, transact.context());
+            output.writeLong(transact.sessionStartMicros());
         } else if (request instanceof Request.ListPartitions listing) {
             ShardReadCodec.writeListing(writeHeader(output, LIST_PARTITIONS, request), listing);
         } else if (request instanceof Request.ReadChanges read) {
@@ -131,7 +132,8 @@ public final class RequestCodec {
                         input.isReadable() && input.readBoolean());
             case SCAN -> readScan(input, id);
             case TRANSACT ->
-                new Request.Transact(id, TransactionCodec.readTransaction(input), readClientContext(input));
+                new Request.Transact(
+                        id, TransactionCodec.readTransaction(input), readClientContext(input), input.readLong());
             case LIST_PARTITIONS -> ShardReadCodec.readListing(input, id);
             case READ_CHANGES -> ShardReadCodec.readFeedRead(input, id);
             case COMPACT -> new Request.Compact(id, readClientContext(input));

@@ -3,11 +3,13 @@ package io.causalkv.simulator;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.causalkv.client.engine.CacheMode;
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.ScanPage;
 import io.causalkv.core.ErrorCode;
@@ -15,6 +17,10 @@ import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -81,6 +87,31 @@ class AcceptedLossReadTest {
                 .isEqualTo(ErrorCode.DATA_LOST);
         assertThat(this.<List<ReadResult>>awaitErrorCode(callback -> writer.checked.readRange(range, 10, callback)))
                 .isEqualTo(ErrorCode.DATA_LOST);
+    }
+
+    @Test
+    void refusesTheWritersTransactionBeforeItRuns() {
+        assumeTrue(FeatureLevels.hasLevel5(cluster.getCluster().getMap()));
+        var failures = new ArrayList<Failure>();
+
+        client.getEngine()
+                .runTransaction(
+                        writer.checked.getState(),
+                        Transaction.of(new Step.Delete(KEY)),
+                        Callback.of(outcome -> assertThat(outcome).isNull(), failures::add));
+        cluster.runUntil(() -> !failures.isEmpty(), 20 * SECOND);
+        cluster.runFor(2 * SECOND);
+
+        assertThat(failures.getFirst().code()).isEqualTo(ErrorCode.DATA_LOST);
+        assertThat(failures.getFirst().isIndeterminate()).isFalse();
+        assertThat(readVersion(new SessionState(), KEY)).isEqualTo(olderVersion);
+        for (SessionState exempt : List.of(
+                new SessionState(),
+                SessionState.createStable(writer.checked.getState().getContext(), 0))) {
+            assertThat(this.<TransactionOutcome>awaitErrorCode(callback ->
+                            client.getEngine().runTransaction(exempt, Transaction.of(new Step.Read(KEY)), callback)))
+                    .isNull();
+        }
     }
 
     @Test

@@ -67,7 +67,9 @@ class TransactionServiceTest {
     @Test
     void keepsUpWithABacklogOfReceiptsAtADistantQuorum() {
         cluster.injectFault(
-                Fault.LinkAction.delayMessages(Scope.EVERYTHING, Fault.Direction.INBOUND, 200 * MILLISECOND), 60 * SECOND, 0);
+                Fault.LinkAction.delayMessages(Scope.EVERYTHING, Fault.Direction.INBOUND, 200 * MILLISECOND),
+                60 * SECOND,
+                0);
 
         List<CompletableFuture<Reply>> replies = IntStream.range(0, 12_000)
                 .mapToObj(index -> cluster.startTransaction(0, INCREMENT.withReceipt(createReceipt(index))))

@@ -213,7 +213,8 @@ public final class ConvergenceProbe {
     private boolean compareSample(ClusterMap map, long cutoff, long clusterTime) throws InterruptedException {
         double startSeconds = getSecondsSinceHeal();
         var comparison = new ReplicaComparison(cutoff);
-        return new ReplicaReader(cluster, dataset).readSample(map, (double) SAMPLE_KEY_COUNT / storedKeyCount, comparison)
+        return new ReplicaReader(cluster, dataset)
+                        .readSample(map, (double) SAMPLE_KEY_COUNT / storedKeyCount, comparison)
                 && evaluateComparison(comparison, startSeconds, clusterTime);
     }
 

@@ -93,7 +93,8 @@ public final class ReplicaReader {
      * count as convergence time.
      */
     public boolean warmUpDumps() throws InterruptedException {
-        return readSample(cluster.getMap(), (double) WARM_UP_KEY_COUNT / dataset.getKeyCount(), new ReplicaComparison(0));
+        return readSample(
+                cluster.getMap(), (double) WARM_UP_KEY_COUNT / dataset.getKeyCount(), new ReplicaComparison(0));
     }
 
     /** Adds {@code keyFraction} of the keys, those with the lowest hashes, to {@code comparison}. Returns false if a node failed. */

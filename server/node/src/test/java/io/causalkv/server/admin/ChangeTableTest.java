@@ -52,7 +52,9 @@ class ChangeTableTest {
 
         assertThat(table.listDigests()).singleElement().satisfies(digest -> {
             assertThat(digest.getValue())
-                    .isEqualTo(expected.stream().mapToLong(ChangeEntry::computeDigest).sum());
+                    .isEqualTo(expected.stream()
+                            .mapToLong(ChangeEntry::computeDigest)
+                            .sum());
             assertThat(table.listEntries(digest.getKey())).isEqualTo(expected);
         });
     }
@@ -98,7 +100,10 @@ class ChangeTableTest {
     private static List<DumpEntry> createItems(long timestamp) {
         return IntStream.range(0, 20_000)
                 .mapToObj(index -> DumpEntry.of(
-                        Key.of("items", null, "partition", "item" + index), new Version(timestamp, 1), new byte[1], true))
+                        Key.of("items", null, "partition", "item" + index),
+                        new Version(timestamp, 1),
+                        new byte[1],
+                        true))
                 .toList();
     }
 

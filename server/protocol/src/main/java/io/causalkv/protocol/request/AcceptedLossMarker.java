@@ -1,5 +1,6 @@
 package io.causalkv.protocol.request;
 
+import io.causalkv.core.Key;
 import io.causalkv.core.Locator;
 import io.causalkv.core.Version;
 import io.causalkv.core.wire.Reply;
@@ -19,20 +20,20 @@ public final class AcceptedLossMarker {
             Version version = value.version();
             lossMicros = findLossMicros(state, get.key().getLocator(), 1);
             lossMicros = version != null && version.timestamp() > lossMicros ? 0 : lossMicros;
-        } else if (request instanceof Request.Transact transact) {
-            lossMicros =
-                    findLossMicros(state, Locator.toPartition(transact.key().getLocator()), Locator.SORT_HASH_COUNT);
         } else if (request instanceof Request.ShardRead read) {
             Replica replica = state.findReplicaByLocator(read.key().getLocator());
             List<AcceptedLoss> losses =
                     replica == null ? List.of() : replica.getLoss().acceptedLosses();
             lossMicros = losses.isEmpty() ? 0 : losses.getLast().timeMicros();
         } else if (request instanceof Request.Scan scan) {
-            // A lost write may have created any key of the partition.
-            long firstLocator = Locator.toPartition(scan.range().start().getLocator());
-            lossMicros = findLossMicros(state, firstLocator, Locator.SORT_HASH_COUNT);
+            lossMicros = findPartitionLossMicros(state, scan.range().start());
         }
         return lossMicros == 0 ? reply : reply.withLossMicros(lossMicros);
+    }
+
+    /** Returns the time of the latest accepted loss in the partition of {@code key}, or 0. A lost write may have created any of its keys. */
+    public static long findPartitionLossMicros(DurableState state, Key key) {
+        return findLossMicros(state, Locator.toPartition(key.getLocator()), Locator.SORT_HASH_COUNT);
     }
 
     private static long findLossMicros(DurableState state, long firstLocator, int locatorCount) {

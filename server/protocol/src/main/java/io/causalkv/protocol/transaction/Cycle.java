@@ -19,6 +19,7 @@ import io.causalkv.protocol.model.ReadScope;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.read.LatestRead;
 import io.causalkv.protocol.read.PartitionLoader;
+import io.causalkv.protocol.request.AcceptedLossMarker;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayList;
@@ -62,6 +63,9 @@ final class Cycle {
     private final Replica replica;
     private final PartitionLoader loader;
 
+    /** See {@link AcceptedLossMarker#findPartitionLossMicros}. */
+    private final long lossMicros;
+
     private final List<Member> members = new ArrayList<>();
     private final SortedMap<Key, WriteItem> writesByKey = new TreeMap<>();
     private final SortedSet<Key> readKeys = new TreeSet<>();
@@ -72,11 +76,12 @@ final class Cycle {
     private int readCount;
     private boolean isFull;
 
-    Cycle(TransactionEnvironment environment, Replica replica, PartitionLoader loader) {
+    Cycle(TransactionEnvironment environment, Replica replica, PartitionLoader loader, Key firstKey) {
         this.environment = environment;
         node = environment.node();
         this.replica = replica;
         this.loader = loader;
+        lossMicros = AcceptedLossMarker.findPartitionLossMicros(node.state(), firstKey);
     }
 
     List<Member> getMembers() {
@@ -94,6 +99,12 @@ final class Cycle {
      */
     @Nullable
     Refusal tryAdd(PendingTransaction pending) {
+        if (lossMicros != 0 && pending.getRequest().sessionStartMicros() <= lossMicros) {
+            return Refusal.of(
+                    ErrorCode.DATA_LOST,
+                    "the session started before an operator accepted a loss that may include a write of the partition of key "
+                            + pending.getRequest().key() + ". Start a new session");
+        }
         Context session =
                 environment.compactor().compactDependencies(pending.getRequest().context());
         var read = new LatestRead(node, environment.compactor(), replica, loader, pending.getScope());

@@ -143,7 +143,7 @@ final class PartitionQueue {
     }
 
     private Cycle evaluateRequests(Set<PendingTransaction> waiting) {
-        var cycle = new Cycle(environment, replica, loader);
+        var cycle = new Cycle(environment, replica, loader, firstKey);
         var refusals = new LinkedHashMap<PendingTransaction, Refusal>();
         UnseenWrites checked = null;
         for (Iterator<PendingTransaction> iterator = waiting.iterator(); iterator.hasNext() && !cycle.isFull(); ) {

@@ -3,8 +3,8 @@ package io.causalkv.simulator.oracle;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.Key;
-import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.Transaction;
 import java.util.List;
 
 /** Receives the outcomes that the liveness checks judge. */

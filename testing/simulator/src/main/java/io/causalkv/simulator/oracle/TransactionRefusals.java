@@ -57,7 +57,8 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
     @Override
     public void handleTransactionOnBrokenConnection(Request.Transact request) {
         if (request.transaction().receipt() == null && !request.transaction().isReadOnly()) {
-            brokenSendMicrosByTransaction.put(request.transaction(), cluster.getEnvironment().getNowMicros());
+            brokenSendMicrosByTransaction.put(
+                    request.transaction(), cluster.getEnvironment().getNowMicros());
         }
     }
 
@@ -73,7 +74,8 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
         String cause = findCause(startMicros, transaction, failure);
         if (cause == null) {
             throw new Violation(
-                    Violation.Kind.UNAVAILABLE, "a transaction on %s failed avoidably: %s".formatted(transaction.getKey(), failure));
+                    Violation.Kind.UNAVAILABLE,
+                    "a transaction on %s failed avoidably: %s".formatted(transaction.getKey(), failure));
         }
         cluster.getEnvironment().counters().incrementSum("transaction.refusals." + cause);
     }
@@ -96,7 +98,8 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
             return "lost_period";
         }
         // Without a receipt, the client must not send it again (C9).
-        if (failure.code() == ErrorCode.UNREACHABLE && brokenSendMicrosByTransaction.getOrDefault(transaction, -1L) >= startMicros) {
+        if (failure.code() == ErrorCode.UNREACHABLE
+                && brokenSendMicrosByTransaction.getOrDefault(transaction, -1L) >= startMicros) {
             return "half_open_connection";
         }
         if (failure.message().contains("could overwrite the transaction")) {
