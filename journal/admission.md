@@ -16,3 +16,8 @@ take the descriptors that the next flush needed.
 - **Descriptors are divided in fixed fractions**, not counted at run time, so the store's share cannot depend on when clients
   connect.
 - **Only connections that hold memory are checked for stalls.** The check used to visit all of them four times a second.
+
+## Details: Limits that follow from the process
+
+`max_connections` is at most half of the limit of file descriptors, and one for each 32 KiB of heap. `max_requests_in_flight` is at most one for each 8 KiB of heap, and
+`client_buffer_bytes` an eighth of the heap.

@@ -32,3 +32,31 @@ outage. It now waits 2 s without sending. The price is that every unavoidable re
 In a partition the bound site answers pings and reports isolation only after its own 1 s timeout. The client now leaves
 when every independent site that it uses, and at least three, has been silent for 300 ms. The first of the two partition
 runs also had overloaded nodes, so part of that difference is noise.
+
+## Details: Behavior under failure
+
+| event | what the client does |
+| --- | --- |
+| a reply is 20 ms or 25% late | sends the request to the next replica too; 5 hedges and then at most 5% of requests, unless the node is silent for 100 ms |
+| a reply is 500 ms late, and the node answers other requests | moves on to the next replica, for up to 100 requests a second after a burst of 2,000 |
+| a node is slow or silent | adds the observed delay to its distance, so new requests go elsewhere; closes the connection after 2 s |
+| a replica refuses | tries the others at once, then backs off with jitter until the timeout; later passes are limited to 20% of requests |
+| too few replicas are up, or every survivor lacks the session's version | from 3 s after the fault, fails as soon as the survivors have refused, [usually](earlier-verification.md#the-audits-result) within 250 ms. Before that, and while a replica is starting, it waits |
+| the replicas are up, but the links to all of them drop traffic | fails with `UNREACHABLE`, usually within 250 ms, once its connections have timed out after 2 s. No node forwards requests |
+| no site of the map is available for 2 s | asks the seeds for a newer map |
+| a host name resolves slowly or no longer | uses its last known addresses after 100 ms. A failed connection moves on to the name's next address |
+| another node has taken a node's address | closes the connection, and resolves the name again |
+| the bound site is silent for 500 ms, reaches no independent site for 300 ms, or reports that it is unavailable | probes all sites and rebinds to a near one outside its failure groups. Healthy connections stay open |
+| the preferred site is back | waits 1 s plus a random time, then moves traffic back over the return period |
+| a node sheds requests, or all its replies are 500 ms late | lowers its concurrency limit for that node, uses other replicas (outside the retry budget if they are not congested), and queues; refuses with `OVERLOADED` once the queue holds a second of work. While it keeps overflowing, that limit falls to 100 ms and shed requests are not retried |
+| the same, within 10 s after any node has returned | queues and retries until the timeout, and sends the oldest operations first, unless the queue has overflowed for 5 s |
+| the topology changes | fetches the new map |
+| a key's home is not in its map, or a token is ahead of its estimate of the time | asks a node before it reports a permanent error |
+
+Every attempt of a write that may have been stored carries the same version, so retries and hedges take effect once.
+Versions come from the cluster's time, never from the client's wall clock. Values of 128 KiB or more travel on a second
+connection once the client knows their size.
+
+A connection closes after two minutes without a request. After 30 s without an operation or a health check, a client is idle. It
+keeps one connection, pings or reconnects twice a minute, and rebinds only at its next use. Waiting requests and large values stay on the heap,
+so a socket needs less than 1 MiB of direct memory. If the JVM has no memory for a request, that request fails with `OVERLOADED`.

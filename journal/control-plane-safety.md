@@ -69,3 +69,39 @@ oversubscribed cores, and not all on the same machine.
 
 One limit of Ratis remains. A voter refuses a candidate that its own log does not list. If it was down during a change, its vote
 is therefore available only to older voters until it has heard from a leader.
+
+## Details: The control plane
+
+A Raft group (Apache Ratis) stores the map and the target. Its voters are up to five nodes in different failure groups,
+spread over regions, and it replaces a voter that a change removes or that has been silent for a minute. The leader polls
+the nodes concerned and commits the next map. Each voter installs what is committed, and the nodes spread it among themselves.
+
+Voters are added and removed one at a time. A step waits until the running, up-to-date voters that it keeps are a majority
+both before and after it, so the group can elect a leader after a crash at any point.
+
+Only changes depend on it. With every voter down, reads, writes, failover and restarts go on. The group starts with a
+cluster's first change, manual or automatic, on each voter's fourth port, with mutual TLS if the node has security. The port accepts 32
+connections. Emulated partitions apply to it, and emulated delays do not.
+
+Its state is in `control` under the data directory. A voter removes a torn last entry from its log when it starts. Within
+10 s the leader removes a voter whose state is lost or damaged, and adds it or another node with a new copy. Until then
+`topology status` reports a change in progress, and `status --check` fails. A leader that finds a newer map on any node adopts it.
+A voter whose write fails logs `control_write_failed`, and stops voting until its volume has 2 MiB of free space.
+
+## Details: Losing the control plane
+
+If a majority of the voters is gone for good, `topology reset-control --force` starts a new group on reachable nodes,
+from their newest map. Then remove the dead nodes, and repeat a change that was unfinished. A reset skips 4,096 node ids
+and 1,000 indexes of each site, so that it reuses none that an abandoned map has assigned.
+
+The new group skips at least 4,096 epochs, and voters of the old one stop voting when they receive its map. A map that the
+old group committed and no reachable node had is abandoned. A node that returns with such a map continues if its own shards
+are the same in the new one. Otherwise it stops with an error, keeps its data, and must be replaced. If that needs `--force`, start the old nodes
+again afterwards, so that they [return their writes](../docs/operations.md#a-shard-is-lost). Do not reset while
+voters are only cut off, since that can stop every node on their side.
+
+## Details: Identity
+
+Each connection of the control plane, of `status` and of the commands names the cluster id and node id that it expects, and
+any other node at that address refuses it, with or without TLS. Raft requests do the same. A command takes its cluster id
+from `--directory`, or from the seeds, and fails if seeds of two clusters answer. Give several seeds where addresses are reused.

@@ -71,3 +71,9 @@ and writes once to each connection.
 Under load from independent clients the loop wakes only every 1.7 ms, logs at every second poll (`BatchingPolicy`), and collects the results of the log's
 thread when it polls. Appends that no client waits for share a packet every 20 ms, and wait up to 14 ms for a log batch that one does wait for. Otherwise the loop handles
 each event at once.
+
+## Details: limits
+
+A node uses both intervals from about 700 requests and replicated entries a second, and only if they do not lower that rate.
+Clients that wait for each reply before they send the next request are therefore answered at once. The metric
+`causalkv_poll_interval_seconds` shows the current choice.

@@ -57,3 +57,10 @@ that the pages name exists.
 On 2 cores the demo's replicas agreed 22.7 s after the heal, and at two earlier commits after 26.7 and 31.1 s, the last
 while other work shared the machine. Five JVMs start at once on cores that are already busy. The demo prints that time,
 and passes even above 30 s.
+
+## Details: Requests on the command line
+
+- `scan` fails with `FRAME_TOO_LARGE` if its items exceed 64 MiB, and says how many fit.
+- Each command adds its causal past to `--token-file` before it prints its result, under a lock on `.NAME.lock` in the same directory. If that fails, it exits with 1 and says whether it saved a write.
+- A command fails if seeds of two clusters answer within a second. An unwritable standard output gives the exit status 1.
+- The launcher sets `LC_ALL=C.UTF-8`, and refuses an argument with U+FFFD. It looks for a JDK in `JAVA_HOME`, on `PATH` and in the usual installation directories.

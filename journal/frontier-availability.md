@@ -202,3 +202,10 @@ that a listed write can affect, as it does for a dot in a token.
 - Lists are kept in memory. At 131,072 dots, those of one origin and locator are merged, and a list that stays above half of that ends.
   A node builds, and keeps, at most one dot for each 128 bytes of `max_unsettled_bytes`, which can end a list sooner.
   A list also ends at a restart of a member, and at a change of the shard.
+
+## Details: Limits of the promises
+
+- **Overlapping outages.** A replica that returns as its last peers fail refuses the keys that changed while it was down,
+  since no reachable node has them. A [witness](../docs/frontier.md#witnesses) tells it which they are. If no witness has a whole list,
+  no reachable node knows, and the replica refuses the shard until a peer returns. Writes that depend on the missing part can then stay
+  [hidden](../docs/frontier.md#writes-above-a-cap), because showing them would make the shard unreadable for their readers.

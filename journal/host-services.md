@@ -37,3 +37,8 @@ which would have kept the process from exiting (now with a timeout).
 | about 340 reads of jars and of the JDK's modules, to load classes | Kept. They block only if the program's own disk hangs and its pages are evicted, which stops the JVM's code too. Peers treat that as a pause |
 | `stat` of the emulation rules | Kept. Only test clusters have the file |
 | one read of `/dev/urandom` | Never blocks |
+
+## Details: Ports
+
+Nodes and clients try every address of a host name. While its lookups fail or time out, they use the last known addresses,
+and other names are not delayed. A process that starts during a name server's outage reaches a name only once it resolves.

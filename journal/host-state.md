@@ -59,3 +59,30 @@ A lease would be exact: trust the stamp for W after its write, and let every oth
 
 It writes a counter that no log reaches, before the node starts. So the declaration survives a failed start, and the rest is the existing rollback.
 It does not reset the control plane's Raft state.
+
+## Details: Fault model
+
+**A write survives while one of its copies does. A rollback is detected only from evidence: on the node's host, at a running node, or in the session's token.**
+
+If two replicas of a shard lose their disks before the first is rebuilt, a write that only they held is lost. Nobody knows its key, so the shard
+[refuses all keys](../docs/operations.md#a-shard-is-lost) that have not been rewritten, until the disks return or an operator restores it or accepts the loss.
+
+An old copy of a volume counts as a lost disk. A node detects one by itself, unless its host's evidence is [as old](bugs/w2_old_disk_merged_token.md#what-the-evidence-detects):
+after an image of the whole machine is restored with a reboot or with its memory, after a clone of the volume has run elsewhere, or if `started` is not writable.
+Start such a node with `node --restored`. Otherwise the sessions that depend on the lost period are refused until a peer proves the rollback.
+
+| Fault | Refused | Can read the older value |
+| --- | --- | --- |
+| two disks are lost while the third replica is cut off | sessions that depend on a lost write; all, once it hears of the loss | other sessions until then, as in an outage of those two |
+| an operator accepts a loss | sessions that started before it | later sessions, Redis connections without a token, and Java clients of 0.3.0. A delete whose copies are all lost or damaged is such a write |
+| one holder is an undeclared image, and the other is one too, loses its disk or is replaced | sessions whose tokens are from the lost period, with `DATA_LOST`, or `REPLICA_BEHIND` if no node knows their time origin | other sessions. No loss is reported, since the nodes see only reboots and at most one failed disk. Also those sessions, where their tokens are no evidence: below feature level 5, once 256 later [skipped ranges](../docs/frontier.md#gaps) exist, or if cluster time has restarted below the write and a returning node brings back the lost period's time origin or a part of its writes |
+| a process continues from a snapshot of its memory | sessions that depend on the lost period, if a running node [exposes it](../docs/frontier.md#pauses) | those sessions, if none does, if the snapshot is under 1 s old, or if the node's clocks were restored too and reach the session's time before it hears a peer |
+| a clone of both directories runs elsewhere, no running node has its streams, and the untouched original starts without a reboot | sessions whose tokens depend on the clone | Redis connections without a token at its site, since the nodes see only a restart |
+
+A member that has rebooted may be a second image, so the tokens of a lost period are refused even if that member is intact.
+
+[Automatic replacement](../docs/topology-changes.md#automatic-replacement) removes such a holder only if it had been silent before the image, and no voter or frontier noticed its return.
+
+If only destroyed hosts knew the latest time, a new write can have a [lower version](cluster-time.md#time-that-only-lost-disks-had-logged) than one that was lost with them. No read is wrong, since their volumes cannot rejoin.
+
+[New failure groups](../docs/topology-changes.md#new-failure-groups) count for P1 once all nodes have confirmed their map. Until then the old ones do.

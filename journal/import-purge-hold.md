@@ -113,3 +113,37 @@ have happened up to it, and purges are allowed up to it.
 | limit the adopted horizon by the node's holds | A wiped or rolled-back replica would report a horizon below real purges, and admit an import behind them |
 | adopt a horizon only in a rebuild | Two rebuilds in turn fail in the same way |
 | horizons keep the first meaning, and each replica's reported holds limit purges directly | Chosen: no new field. Both variants of the new test in `PurgeHoldTest` fail without it |
+
+## Details: Import
+
+| event | what happens |
+| --- | --- |
+| the command is killed | Run it again, and it continues. It checks the whole file again, reads the items that were in flight, and writes only the missing ones |
+| some shards are not writable | It completes the others, retries for `--retry-seconds` (60), and then exits with status 1 and names them. Run it again later |
+| two replicas of a shard are unreachable | Its items with a sort key wait for them, as for an unwritable shard, if a Redis `DEL` there may have missed the import: they failed between about 3 s before the import began and 1 s after it wrote to the keyspace, or they may be on the working other side of a partition that began by then. They also wait at a node that has learned of the import since they failed |
+| a shard is [lost](../docs/operations.md#a-shard-is-lost), or two replicas run without their volumes | Its items with a sort key wait until that has ended, because the shard cannot exclude a `DEL` of their partition |
+| it began on both sides of a partition | It continues at the earlier start. It reads the keys that its file has more than once, and needs the read right for those |
+| its machine is lost | Run it with the same file on another. It writes all items again, at the same versions |
+| the file has changed, if only in the order of its lines | It refuses to continue, on any machine: the cluster keeps a digest of the contents. Without `--name`, a file whose size or sampled contents differ is a new import |
+| the file changes while it runs | It exits with status 1 before it writes a changed line |
+| it runs twice at the same time | Both processes write the same import |
+| it is run again after it has succeeded | That is a **new import**, which replaces the values written in between. With `--name` it is refused |
+
+## Details: Unfinished imports
+
+| limit | value |
+| --- | --- |
+| unfinished imports | 64 |
+| their parts that have begun and are unfinished | 4,160 |
+| other names that the cluster remembers | the last 256 |
+| imports that still keep tombstones. An ended one does for about a minute, and while an older one is unfinished or a replica is down | 4,096 |
+
+## Details: Speed
+
+`bin/bench-import` starts 12 sites with WAN delays on one machine, imports generated records at 3 and 4 replicas, and compares
+an export with them. Times cover the whole command, on 32 cores.
+
+| options | result | commit |
+| --- | --- | --- |
+| `--records 8000000` (values of 256 bytes) | 236,000 and 324,000 records a second in two runs; 0.00% of the writes repeated | 5be2b2f |
+| `--records 8000000 --interruptions 10` | 0.00% repeated, and 137,000 records a second including the restarts, in one run | 5be2b2f |

@@ -141,3 +141,17 @@ A session's reads are checked against its causal past under every fault, until a
 | settling in an outage | an undecided write, which includes any inside an open gap |
 
 [The journal](loosened-checks.md) has a verdict on each check that was loosened after a failure.
+
+## Details: Open bugs
+
+Each of these breaks a promise above, which stands. The [known issues](../docs/known-issues.md) list these and the other open bugs.
+
+| promise | bug |
+| --- | --- |
+| P3 | After a restart of all nodes, a lost shard refuses rewritten keys too. A volume whose [`started` directory](../docs/deployment.md#the-first-start) is lost counts as a lost disk. |
+| P3, P4 | If most of a site's registrars, which can be nodes of other sites, are down or have rebooted during an outage, its Redis connections without a token cannot write, or read some of the missing nodes' shards, until those return or are removed. If most are down, they cannot read either. |
+| P3, P4 | A session with [more than 32](../docs/protocol.md#while-an-origin-is-down) unreachable dependencies, or with more than its [token](../docs/client.md#tokens) holds, can be refused their whole shards. With 256 that not all live replicas hold, its writes fail until the frontier covers those or they count as unreachable. |
+| P3, P4 | Requests are refused in overload, for a scan or multi-get that finds no snapshot in 8 rounds, in a [new shard](../docs/deployment.md#the-first-start) whose replicas have not all started, and for the import of [another user's token](../docs/security.md#tokens) that depends on an unreachable write. [Errors](../docs/errors.md) has the remedies. |
+| P6 | Convergence took [37 s](earlier-fault-performance.md#an-outage-of-one-hour) after an outage of one hour. At full scale an estimated [8 minutes](../docs/capacity.md#the-longest-outage-that-converges-in-30-s) of outage use up the 30 s, and nodes that are short of CPU time miss it too. P2 holds meanwhile. |
+| refusals end in about 3 s | They have [lasted](earlier-fault-performance.md#power-loss-at-all-sites) for 11 s after a restart of all sites, and for up to 13 s after a heal. |
+| wrong clocks refuse no request | If one of two live halves reboots with wrong clocks, the other refuses its sessions with `VERSION_AHEAD` until the heal. |

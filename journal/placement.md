@@ -92,3 +92,65 @@ An integer program (CP-SAT, 15 s a run) with 15% writes and 20% remote reads agr
 2.17 at no cost in mean latency, 1.95 for 5 ms, 1.69 for 15 ms, and a proved minimum of 1.65. It did not converge for 4.
 The search therefore uses the simpler model. It lowers a limit by 10% at a time and minimizes the total excess, since the
 maximum itself does not fall until the last of several outages is fixed.
+
+## Details: How replicas are placed
+
+For each policy (replica count and regions), every home gets one set of sites that pairwise share no group. The set
+contains the home, unless the home is drained or outside the regions. Among such choices, a local search prefers, in
+this order:
+
+1. equal data per node;
+2. the lowest load on the busiest survivor of any two groups, as far as that makes no write slower than allowed;
+3. in a change, few moved replicas;
+4. a second replica near the home, since a write waits for it;
+5. equal data per node over all policies together;
+6. few keys that any one pair of groups makes read-only;
+7. short distances to the other replicas.
+
+Balance comes first, so a site that is nearest to too many homes serves only some of them. In the default topology, 10
+of 12 homes get their nearest independent site with three replicas, and all do with four.
+
+Within a site, the keys of each home are divided equally among the nodes by partition hash. The n-th node of a site
+shares shards only with the n-th nodes of other sites. Keyspaces with the same policy share shards, and keys with no
+home are hashed over all of them. In the default topology a node therefore has 7 shards and at most 9 peers, whether a
+site has 1 node or 1,000.
+
+## Details: The report
+
+bin/causalkv placement [--topology FILE] [--nodes-per-site N | --nodes N] [--json]
+
+| JSON field | contents |
+| --- | --- |
+| `balance` | The lowest and highest load of a node, relative to the mean; the most shards and peers of any node |
+| `sites` | Each site's `node_count`; its reads per node relative to the mean, usually (`read_load`) and in its worst outage (`outage_read_load`, `worst_groups`) |
+| `homes` | For each keyspace and home: its sites, and the round trips that a write from the home waits for |
+| `replica_sets` | Each shard's sites, nodes and share of keys |
+| `nodes` | Each node's share of keys, shards and peers |
+| `group_pairs` | For each pair of groups: the shares of keys that stay `readable` and `writable`, also by keyspace |
+
+A load in `balance` is a share of the stored data, and so of the writes. Shares count every keyspace equally, the default
+one included, and every home by its weight. Each policy is balanced by itself, so keyspaces of different sizes do not
+unbalance the nodes. With equal weights, the sites of a new cluster get equal shares even if their node counts differ.
+Counts that are not multiples of each other mean more shards and peers: up to 26 and 24 a node with 5, 7, 10 and 12.
+
+## Details: Unequal homes
+
+In the default topology, with any one home at weight 10, the busiest of those 120 nodes has 1.05 to 1.19 times the mean
+load, and a node has up to 44 shards and 33 peers. No home's writes get slower: only the distant replicas move for balance.
+Reads stay where the users are, so the busy home's nodes serve 2.9 to 3.6 times the mean reads. If reads limit your
+nodes, add more there.
+
+## Details: Load in an outage
+
+The users of a failed site rebind to a near one, and read from the replica that is nearest to it. Sites that fail together
+tend to have the same neighbor, which then serves them all. Spreading their second replicas lowers that load and makes
+their writes slower. In the default topology:
+
+| `allowed_write_round_trip_ms` | busiest survivor's reads, with 3 and 4 replicas | mean write round trip, with 3 and 4 replicas |
+| --- | --- | --- |
+| 0 | 3 and 4 times the usual | 47 and 45 ms |
+| 80 | 3 and 3 | 47 and 47 ms |
+| 90 | 2 and 2, the minimum | 59 and 59 ms |
+
+At 90, the worst pair of groups also makes 33% instead of 25% of the keys with 3 replicas read-only. These figures are
+computed, for users who read only keys of their own home. A running cluster keeps its replicas until `topology rebalance`.

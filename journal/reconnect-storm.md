@@ -26,3 +26,8 @@ sockets for each 8 handshakes, so the real queue was the kernel's, which is firs
 and four cores for the node, [all were back](earlier-fault-performance.md#clients-after-a-restart) 3.9 to 4.7 s after the port
 had opened, at up to 4,000 a second. That extrapolates to about 12 s from the restart for 30,000, so **the target is not met**. The
 clients had four cores too, and which side was the limit is not known.
+
+## Details: Limits
+
+- After a restart, each client repeats its TLS handshake, for about 0.6 ms of the node's CPU time. On a shared 32-core host a
+  node took back 9,900 connections in about 2 s; 30,000 in 5 s with 8 free cores is extrapolated.

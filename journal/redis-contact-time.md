@@ -47,3 +47,11 @@ Acknowledged replies at first raised the contact time after a half-close too. A 
 - A command that a proxy [delivers late](bugs/delayed_write_overwrites_later_write.md) is a new command.
 - The proofs assume Linux's defaults: a receive window of at least 32 KiB, a send buffer of at most 5 MiB, and a client within a round trip of 250 ms.
 - The half-closed write of a client that is still there is refused if another connection wrote the key in the preceding 20 ms, since the kernel's receive time is no more exact.
+
+## Details: Failed writes
+
+A failed write is *rejected* (it never appears) or *indeterminate* (it may appear, even much later). The client's own
+retries reuse the write's version, so they cannot overwrite a later write. A new `put` by the application is a new
+write, and wins over the session's failed ones. A Redis command that got no reply [may take effect later](../docs/redis.md), as in Redis.
+A node sees a half-close only after all data before it. While a large pipeline still waits in the kernel of a client that accepts replies, it therefore
+counts as open, and can win over that client's write on another connection. So can a command that starts over 5 s after the half-close, if its replica does not show that write yet.

@@ -63,3 +63,21 @@ its ring from the last freeze before the outage, and falls back to the store if 
 about 2 CPU seconds in the run above, most of which is anti-entropy. At 400,000 ops/s the disk still read 660 MB/s after the heal, so the guess that the
 sources caused those reads was at best half right: the returning nodes read a row for each request, and then refused it as outdated. They now refuse first.
 That last change was not measured alone.
+
+## Details: Faster starts
+
+```sh
+bin/causalkv create-aot-cache
+```
+
+This runs three nodes under load on loopback, and stores their classes and the profiles of their hot methods in the JVM's
+ahead-of-time cache, a file of 50 MB beside the jars. It takes about half a minute and needs write access to that directory.
+From then on a node starts sooner, and compiles its request path before the first request;
+[the journal](restart-time.md) has the figures.
+
+The systemd unit runs the command after a node's first start with each version of causalkv or Java, and the image runs it
+when it is built. So does `bench`, for its temporary cluster. With another supervisor, run it yourself after each upgrade.
+
+A node starts without a cache that is missing, outdated or
+damaged. The JVM also ignores it without compressed object pointers, as with ZGC or a heap of 32 GB or more. It then logs
+errors with the tag `aot`, as it does for a damaged cache. To replace a damaged cache, delete it and run the command again.

@@ -396,3 +396,19 @@ Except for `DISK_LOSSES` and `VOLUME_FAULTS`, scenarios stay within the guarante
 can be from any time, and no reachable peer need be able to expose it.
 
 The simulator does not cover sockets, files, RocksDB, consensus on maps, or limits of CPU time.
+
+## Details: Known avoidable refusals
+
+These are [open bugs](../docs/known-issues.md) too: they fall short of P3 or P4, and another design could avoid them. None gives a wrong answer.
+
+- **No forwarding for clients.** If the links from a client's site to all replicas of a key fail, the client is refused that key, even if
+  another site reaches both. Nodes relay only each other's messages. A client that rebinds to another site is served.
+- With two replicas of a key down, Redis `DEL` is refused while an import of fields into its keyspace, or a restore, is unfinished. If they failed
+  before it began, `imports cancel` ends that, except across a partition. If a replica failed during it, `DEL` is refused until that one is [fenced](../docs/frontier.md#fences), has returned or is removed.
+  It is also refused while the newest write of one of its fields is unreachable.
+- A replica that knows of a write that it lacks does not answer "not found" for that key, even to a session that does not depend on the write.
+- A scan can be refused for an unreachable write outside its range, if that write created its item or the item is not among the partition's first
+  10,000, or fewer if values are large.
+- A read is refused if the token's limits, or the other results of a scan or multi-get, cover an unreachable write of its key, although the session does not depend on that write.
+
+[The simulator](../docs/verification.md#the-simulator) counts the refused reads by cause.

@@ -83,3 +83,87 @@ Figures are the worst per-second p99 in ms of all operations, of local reads and
 | with `SplitRouter` | 218, 55, 281 | 257, 150, 344 | 221, 54, 276 | 222, 38, 281 |
 
 The worst second of the first run was that of the split. Transfers needed no pacing at this size of data.
+
+## Details: Changes of policy
+
+A plan names every difference in keyspaces, failure groups, regions and round trips. For each affected keyspace it gives
+the bytes to copy and to delete, and the homes whose write round trip changes. The bytes are the measured size of the
+stores, divided equally among keyspaces and homes. With `--json` the fields are `policy_changes` and `costs`.
+
+## Details: Dead nodes
+
+A node that is named for removal is treated as dead if for 5 s it does not answer and no other node hears from it. The
+plan says so. A node that only the command cannot reach, or that returns before a shard has marked it `DEAD`, hands over
+its replicas like any live one. If one dies while it is being removed, name it again with `remove-node`.
+Removing a dead node lifts its cap from the frontier and from tokens.
+
+Such a node may only be cut off, and go on serving the [site's session](../docs/site-session.md#terms). If a majority of that session's registrars
+is silent, as when the only node of a site is replaced, the site therefore refuses Redis commands without a token. The command and
+`topology status` then name the node (`unconfirmed_node_ids` in `--json`). Once it has left the map, make sure that its process has ended, and run:
+
+    bin/causalkv topology confirm-stopped ID --seed ...
+
+With `--directory`, the command that completes the change stops the process and confirms that by itself.
+
+An acknowledged write is on two sites, so one dead member of a shard loses nothing. If a second is dead, has lost its
+disk and not yet recovered, or has not caught up with the dead one since its volume was remounted, the change is refused with exit status 1:
+
+    Possible data loss: shard 4 (about 5.00% of keys) has lost its copies on eu1/0, eu3/0: acknowledged writes that had
+    reached no other replica would be lost
+
+Restart one of the nodes, or remove them with `--force`. The shard then refuses the keys that have not been rewritten, until
+you [restore it or accept the loss](../docs/operations.md#a-shard-is-lost). A shard with no live replica cannot be moved even by force.
+
+## Details: How much moves
+
+For the default topology with 3 nodes per site, by the estimate of `--dry-run`:
+
+| change | data moved | minimum for the same loads | highest load afterwards |
+| --- | --- | --- | --- |
+| add a node | 2.1% | 2.1% | 1.03 |
+| replace a node | 2.8% | 2.8% | 1.00 |
+| remove a node | 2.8% | 2.8% | 1.46 (the two others of its site) |
+| grow to 84 nodes per site | 96.4% | 96.4% | 1.00 |
+| drain a site | 8.3% | 8.3% | 1.08 to 1.19 |
+| one keyspace from 3 to 4 replicas | 5.9% | 5.9% | 1.00 |
+| put ap1 and ap2 in one group | 11.8% | 0% (replicas swap sites) | 1.00 |
+
+Shards split but never merge. Growth by a multiple keeps 7 shards per node. Growth from 12 to 1,008 nodes by one node
+per site at a time stays within 44 shards per node and 1.10 times the mean load. All splits of a change come
+first, so growth by a factor of N briefly gives each old node N times its shards; grow by at most about 4 at a time.
+
+## Details: The steps
+
+A change is a *target* placement and a sequence of maps that leads to it, each with the next epoch.
+
+1. One map adds the new nodes, sites, failure groups and keyspaces, and splits shards. A split keeps the members, so it moves no data.
+2. Each shard then changes its members by itself. Every step needs a report from each live member under the current map.
+
+   | step | condition |
+   | --- | --- |
+   | a dead member becomes `DEAD`, and another seals its stream | no second copy is lost, or the change is forced |
+   | new members become `JOINING`, and copy the shard | no member has `--max-copies` copies in progress |
+   | they become `ACTIVE`, with a stream that starts 1 s ahead | they are within 2 s of the others on every stream |
+   | old members become `LEAVING`: they no longer count as a second copy, and seal their streams once the active members hold all that they acknowledged | all new members are active and have started their streams |
+   | a `LEAVING` or `DEAD` member is dropped, and the former deletes its copy | all new members are active, none is recovering a disk, and each holds every write that the old one acknowledged or coordinated |
+
+3. A removed node leaves the map when it is in no shard, is no voter, and has learned that it is no [registrar](../docs/site-session.md#terms).
+
+No step deletes a copy before its replacement is durable. A canceled join waits for the other members like any departure.
+A node that was marked `DEAD` never deletes its rows, since they may be the last copies. Erase its volume once `status` lists no lost shard.
+
+## Details: Benchmark
+
+bin/bench-topology-changes /tmp/changes --rate 10000 --users 20000 --key-scale 0.2
+
+This grows a local cluster from 12 to 36 nodes under the marketplace workload, replaces a dead node and drains a site.
+It prints the p99 of each phase and the checker's verdict, and takes about five minutes. The 24 new JVMs start on the
+cores of the running nodes, so on a busy host the growth measures that contention. [Performance](earlier-performance.md#topology-changes)
+has the figures from separate machines.
+
+## Details: Rolling restart and upgrade
+
+The command restarts one node at a time, or with `--by-site` one site at a time. Before each step it checks that the other
+nodes can keep every key readable and writable: that they have the replicas, a quorum of failure groups, a majority of each serving site's [registrars](../docs/site-session.md#roles), and a relay for each
+[failed link](../docs/frontier.md#failed-links). After it, it waits until the nodes have been serving for 3 s. A node
+stops gracefully on SIGTERM, and clients retry elsewhere, so no request fails.

@@ -48,3 +48,23 @@ Digests and lists of dots were not measured separately. The classification chang
   true dependency now counts as unavoidable. [Verification](earlier-verification.md#the-simulators-result) has the rate under that rule.
 
 What remains is mostly the rule that a replica never answers "not found" for a key that it knows to have been written.
+
+## Details: Tokens
+
+| part | bytes |
+| --- | --- |
+| format version and flags, cluster id | 5 |
+| context: timestamp, map epoch, counts | 10 |
+| [stamp](../docs/frontier.md#gaps) | about 7, and 2 to 10 more beside writes or a restarted node |
+| after a merge of tokens from before and after a restart, until the next request | about 70 |
+| each write that not all live replicas hold yet | about 14, or 20 with a sort key |
+| each group of failed nodes | about 8 |
+| the session's start time | 6 |
+| the timestamp of an indeterminate write, if it is above the context | about 3 |
+| CRC32C, or key id and HMAC-SHA256 truncated to 96 bits | 4 or 13 |
+
+An exported token has under 1,024 characters; only that of [`SESSION RUN`](../docs/redis.md#a-token-for-each-user) can be longer. A session with more than about 50 writes
+that are not replicated everywhere yet, or 35 with sort keys, does not fit, so `exportToken()` then waits for them: normally under half a second, and at most 3 s. `exportTokenAsync()`
+does not block. If that many writes stay unreachable in an outage, the token names their shards in place of their keys,
+and the resumed session is refused those shards until the heal. If the session still does not fit, as when no node is reachable, the export fails with the
+retryable error `TOO_MANY_DEPENDENCIES`; keep the session and export it later.
