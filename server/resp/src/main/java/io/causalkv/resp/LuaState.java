@@ -281,8 +281,13 @@ final class LuaState implements AutoCloseable {
     }
 
     private static SymbolLookup loadLibrary() {
-        String name = System.getProperty("os.arch").equals("aarch64") ? "/liblua51arm64.so" : "/liblua5164.so";
-        try (InputStream input = Objects.requireNonNull(LuaState.class.getResourceAsStream(name), name)) {
+        String name = System.getProperty("os.arch").equals("aarch64") ? "liblua51arm64.so" : "liblua5164.so";
+        // A container may have no temporary directory.
+        Path installedFile = Path.of(System.getProperty("java.library.path"), name);
+        if (Files.exists(installedFile)) {
+            return SymbolLookup.libraryLookup(installedFile, Arena.global());
+        }
+        try (InputStream input = Objects.requireNonNull(LuaState.class.getResourceAsStream("/" + name), name)) {
             Path file = Files.createTempFile("causalkv-lua", ".so");
             try {
                 Files.write(file, input.readAllBytes());
