@@ -12,7 +12,7 @@ public final class ExitStatus {
 
     private ExitStatus() {}
 
-    /** Returns {@link #BAD_INPUT} if {@code code} rejects an argument or the token file, and otherwise {@link #FAILURE}. */
+    /** Returns {@link #BAD_INPUT} if {@code code} rejects an argument, a cursor or the token file, and otherwise {@link #FAILURE}. */
     static int convertErrorCode(ErrorCode code) {
         return switch (code) {
             case KEY_TOO_LARGE,
@@ -26,6 +26,7 @@ public final class ExitStatus {
                     FOREIGN_CLUSTER,
                     TOKEN_FROM_FUTURE,
                     FEATURE_NOT_ENABLED,
+                    FEED_EXPIRED,
                     UNSUPPORTED_VERSION -> BAD_INPUT;
             default -> FAILURE;
         };
