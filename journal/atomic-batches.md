@@ -32,3 +32,9 @@ Three node processes without WAN delay, on 8 shared cores of a machine at load 5
 | 1,024, 4,000 bytes, 1 | 5.7 to 6.1 | 16 to 29 | 19 to 22 |
 
 The small batches are within the noise. Reads of a partition under repeated large batches, and the cost to plain puts, were not measured.
+
+## Details: Atomic batches
+
+A batch is one entry, with one position, version and decision. Its **partition dot** has a sort key hash of 0 and no digest, and the guard,
+the gate and `ReadValidity` match it with every key of the partition. Its items settle in one step, at one position. A fence passes an
+undecided batch only if every item is overwritten.

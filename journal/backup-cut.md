@@ -39,3 +39,10 @@ unsettled writes, the retention of tombstones or the hold each makes a test fail
 One run on a shared 32-core machine at a load average of about 90, with 12 sites and WAN delays: 197,973 items (194 MB) were backed
 up in 28 s beside 10,000 operations a second, and restored over TLS in 35 s. Exports of the backup and of the restored cluster were
 identical. The machine was too busy to measure the backup's effect on latency.
+
+## Details: Directories
+
+| file | contents |
+| --- | --- |
+| `manifest.json` | `format_version`, `cluster_id`, `cut_position`, `regions_by_keyspace`, each shard's `purge_horizons`, each part's item count, homes, size and SHA-256, and `checksum`: the SHA-256 of all other fields. Backups of earlier releases have no `checksum` |
+| `part-NNNNN.bin` | keys, versions, values and tombstones in key order, in blocks with a CRC-32C each |

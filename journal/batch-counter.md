@@ -46,3 +46,21 @@ it took under 0.1 ms. The probable cause is the update of the file's times, whic
 Parallel writes let the counter be ahead of the log after a crash. To tell that from an old volume, the counter must carry a copy of the frame, from which a start
 completes the log. That puts values in the state directory, and needs their erasure and a feature level. By the table it would save up to 8% of a node's CPU time, before the cost of
 the copy. It would also save a poll on a disk whose sync takes over 0.8 ms.
+
+## Details: Remounted volumes
+
+A node that runs without its volume uses a temporary disk. Each disk has a random id, and a **host record** outside the volume names
+the **primary** disk: the one that last opened the node's streams (`DiskTracker`). Any other disk acknowledges an origin's writes only
+after the record lists that origin.
+
+Beside it, the **batch counter** has the log's frame number, a chained digest of its frames, and the cluster time. It is written after each batch is durable and before it is
+applied, so a crash leaves the log ahead of it, and only a rollback leaves it behind. Its file has two blocks that are written in turn.
+A copy in `/dev/shm` is written first, and outlives the process (`VolatileCounterFile`). If it is ahead of the log, the volume is old even if the durable counter agrees with it. If it is
+missing or behind, the counter is still current if its file has the boot, mount, inode and change time of its last write (`WriteStamp`). Otherwise the start counts as a reboot, and only peers can expose an image. A missing or damaged counter proves no rollback. A rolled-back disk takes a new id, and cluster time resumes above the counter's.
+
+| A disk that returns | What follows (`RemountRecovery`) |
+| --- | --- |
+| is still the primary | It counts as a lost copy of the listed origins' writes, until it has caught up with each |
+| is no longer the primary, finds no host record, ends below the batch counter or has another digest there | It is rolled back, and treated as empty |
+| learns that a loss was recorded without it | It retains its writes for the operator's merge (`ShardMerge`), which fills every member before any logs the acceptance |
+| learns that a loss was accepted without it | The node stops (`AcceptanceFence`) |

@@ -84,3 +84,22 @@ than the slew stays inside that tolerance, and still takes the cluster with it. 
 On 12 local nodes, with five sites and then seven sites an hour ahead, no probe was refused during the error, after the
 correction, after a restart of all nodes, or in the two-group outage that followed (one run each). A quarter of the
 simulator's seeds now have wrong clocks in any number of groups, and its availability oracle counts those nodes as healthy.
+
+## Details: Time
+
+Cluster time runs on the monotonic clock and never steps back (`ClockSynchronizer`).
+
+- A node steps forward to any later cluster time that it hears from a peer or from its aggregator. One that starts takes
+  its time from them.
+- Wall clocks only slew it, by at most 0.5 ms a second: toward the node's own if that is within 250 ms of the median of its
+  peers', and otherwise toward that median. If that is over 250 ms ahead, the time goes only as far as most sites' clocks. A node logs `clock_corrected` when its own differs by more.
+- Each node keeps its time in `/dev/shm`, with a reading of the machine's monotonic clock (`VolatileTimeFile`). After a restart without a reboot, that
+  replaces its wall clock until it has the time again.
+- If no node has a time, it starts from the latest time that most sites' clocks have reached, or all that answer if those are fewer (`SiteWallClocks`),
+  once a quorum of its peers' failure groups has answered. An aggregator without such a quorum
+  counts the other aggregators too, while its site is connected. If that start is
+  over 15 s past the node's frontier, as it is with the margin of a minute for clocks that are behind the logs, its site must also hear a quorum of the whole cluster, since the others may be running. It is never below a
+  position in their logs. That start is a new **time origin**, which spreads with the statuses and is logged. A disk that has not been
+  heard since may have used later times.
+
+Clients take the time from nodes. A version more than 1 s ahead, or more than 30 s old, is refused.

@@ -139,3 +139,20 @@ On machine 1, level 0 grew during the load until one compaction had to merge the
 25 s and was repeated for the rest of the run, and writes stalled each time. 9b0080b without the limiter ran at 107,000
 and 149,000 ops/s on two other machines, with no failure, so only universal compaction is paced. That took up to 2 GB
 more disk space at its peak. The disk is marginal without pacing too: the load left as little as 0.6 GB free.
+
+## Details: Reads that miss the cache
+
+Two threads search RocksDB's table files themselves, and each submits the reads of up to 64 keys at once through Linux's native
+AIO. A finished batch wakes the event loop. That takes under a third of the CPU time of a read through RocksDB. The others go through RocksDB on the
+`reader_count` threads, and are counted in `causalkv_storage_unbatched_reads_total`:
+
+| case | until |
+| --- | --- |
+| the key's block exceeds 48 KiB, as with a value of that size | always |
+| one table has several merge operands of the key, because a cursor was open during its compaction | the table is compacted |
+| the table holds a range deletion, or was written by release 0.1.0 | the table is compacted |
+| a read fails or a checksum is wrong | RocksDB reports the error |
+| the platform is not x86-64 or AArch64, or `fs.aio-max-nr` is exhausted | always. AArch64 is untested |
+
+A waiting read holds only its key. Reads are refused with `OVERLOADED` while 128 or more wait, and the oldest has waited
+for half a second.

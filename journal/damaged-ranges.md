@@ -82,3 +82,52 @@ Scripts of the neighboring cases then found two false reports:
 
 Not built: copying the intact rows of a lost range before the acceptance. The replica that has them serves those above its bound
 meanwhile, and cannot be dropped.
+
+## Details: Missing ranges
+
+I2 has one exception. A replica durably records the key ranges in which it may lack settled writes, with a bound on their positions
+(`MissingRows`). It refuses scans there, and gets that find no version above the bound. It follows and acknowledges the streams
+meanwhile, and holds back the purge horizon and topology changes.
+
+| Cause | Missing ranges |
+| --- | --- |
+| the store has dropped a damaged block | that block's partitions |
+| a new member, an empty or old disk, or a damaged log | all. The first transfer brings only entries and watermarks |
+| a catch-up from a replica that lacks rows which this one needs | those of that replica. The writes that this one had before can still be supplied |
+
+The replica asks a peer for the ranges (`ShardRepair`). A peer whose watermarks cover the bound sends those that it has
+(`OutgoingRanges`). From feature level 5, a peer whose store has 8 MiB instead splits them into pieces of 16 to 256 MiB. The replica requests
+these from all peers at once, each in the form that suits its own rows there (`PieceSurvey`):
+
+| The replica has | The peer sends |
+| --- | --- |
+| under a quarter of the piece | a [range file](../docs/storage.md#range-files). The replica logs the peer's frontier, ingests the file, and then logs the piece. If its log has a removal of rows, which a replay would repeat, a checkpoint comes first |
+| more, as after an old volume or a damaged log | the rows in key order, except each group of about 16 whose digest the replica has sent. Both ends read the whole piece |
+| failed with either, or a small store | all rows in key order |
+
+Each file or chunk of rows is logged with the partitions that it completes, so the copy resumes from there after any interruption, with
+any peer. The receiver keeps its own rows, except those below the peer's purge horizon that the peer lacks, which were deleted
+(`IncomingRanges`). Where a file or a digest leaves that open, it requests the partition again as rows. It confirms chunks at the
+[copy rate](../docs/topology-changes.md#the-copy-rate) (`CopyThrottle`).
+
+A range in which every replica lacks the same positions is **lost**, and stays refused until an operator accepts the loss.
+
+## Details: Damage
+
+A block is damaged if its checksum is wrong or the device cannot read it. It is found at the start, or when a read, a compaction or the scrub reaches it. The scrub verifies the checksums of each table once a week, at a time that follows from the file number. The node keeps
+every intact row. It refuses the key ranges below until a peer has [supplied them](../docs/protocol.md#missing-ranges), and serves the rest.
+
+| damaged part | what the node does | refused ranges |
+| --- | --- | --- |
+| data block of a table | Copies the table without it, and reopens RocksDB. Scans, flushes and unbatched reads wait for the reopening; batched reads of other partitions continue | the partitions in that block of about 8 KiB |
+| index, filter or footer | The same, with a new index | none |
+| dictionary | The same, without the compressed blocks | the table's whole range |
+| range deletions; properties, which hold the table's unique id; truncated or missing table | The same | the table's whole range |
+| a file with another unique id than the manifest has for its name | Replaces it with an empty table, and keeps its bytes in `damaged/`. The id is checked whenever a file is opened | the table's whole range |
+| manifest, checkpoint or identity file | Uses its copy | none |
+| the manifest and its copy; a store older than the checkpoint | Builds a new store from the table files, one at a time | all |
+| the checkpoint and its copy, in different frames | Combines them | none |
+| log frame with a successor; unreadable frame; truncated or missing segment; the header or the same frame of both checkpoints | Replays all other frames, and then recovers as from an empty disk, but keeps its rows and writes. The damaged files go to `damaged/` | all |
+| the identity file and its copy | Refuses to start, and prints the lines that the file should have | |
+
+A repair needs free space for one table, usually 256 MiB at most. Rows that the node still has are not written again.

@@ -71,3 +71,16 @@ The header is an ordinary row at a reserved sort key, so it needs no new format.
 - The cost is a second lookup for a get with a sort key. A keyspace setting that the first `EXPIRE` of a hash turns on would spare other keyspaces.
 
 Until then, items that are written with the same `Expiration.ofTime` expire together in every snapshot.
+
+## Details: Expiry
+
+A put may have an expiry e: the client's upper bound on cluster time plus the time to live. Retries repeat it.
+
+| Rule | |
+| --- | --- |
+| E1 | A version has expired once V's timestamp reaches e. A replica that lags F counts F only as far as it has the key's writes |
+| E2 | It is then a tombstone with its own version |
+| E3 | Its reader inherits V up to e |
+| E4 | The `validUntil` and capped limits of a live value stay below e |
+| E5 | It is purged once the purge horizon has passed its position and e, and most wall clocks have passed e |
+| E6 | Anti-entropy treats it as a tombstone from the settled position e |

@@ -62,3 +62,48 @@ and load the survivors.
 ## A mere pause
 
 Five sites had no avoidable refusal after a pause of 22 s, and was back at 99% in the fourth second (one run, with the first change).
+
+## Details: Recovery
+
+One **transfer** serves for relay and catch-up (`CatchUp`, `OutgoingCatchUp`). A replica
+that is not getting a stream sends its watermarks to the peer that is furthest ahead. It receives the unsettled entries
+above them, the newest row of each key whose entry has settled since, the sender's frontier, and last the sender's
+watermarks. Live appends wait in a bounded backlog meanwhile. A transfer resumes after a broken connection, and starts
+again, for that shard, after a restart.
+
+| Flow control | Rule |
+| --- | --- |
+| window | Starts at 3 chunks and grows to `transfer_window_chunks`, or to fewer with large values. It is at least three times what the shard writes in a round trip, so a transfer outpaces the writes |
+| memory of the source | Unconfirmed chunks, and 4 MiB for each read in flight, share half of `max_unsettled_bytes`, and at least 16 MiB. One peer may use a quarter, from 8 to 24 MiB, and can always have one chunk (`TransferBudget`). While transfers wait, one whose peer is silent for 5 s ends |
+| memory of the receiver | While chunks of `max_unsettled_bytes` await its log or its store, it drops further ones, and requests them later |
+| loss | A receiver that gets no chunk repeats its acknowledgment, and the source answers with a small chunk. The window is sent again only if that reveals a gap |
+| stall | A transfer is abandoned after 1.5 to 5 s in which no byte of a chunk has arrived |
+
+While an origin is capped or fenced, each stream records the keys of up to 4,096 settled writes, and fewer if they are long
+(`SettledKeys`), and a transfer reads those by key. A shard that had one survivor, and so took no writes, therefore becomes writable without a scan.
+
+| Disk | What the node does |
+| --- | --- |
+| intact | Replays its log and catches up. Its undecided writes commit inside a [gap](../docs/frontier.md#gaps), except imported items that a fence has passed. |
+| old, by its [batch counter](../docs/protocol.md#remounted-volumes) | Treats the disk as empty. |
+| old, with an equally old counter, after a reboot | At start it changes nothing until all peers, or a quorum of failure groups, have reported. A peer that has more of the node's stream than the node proves a rollback (`DiskVerifier`), and the disk is then treated as empty. A gap covers what the other peers may hold. |
+| empty | Copies each shard from a peer, after which it acknowledges and serves. It coordinates writes again only after it has collected its old stream from every other replica (`StreamCollector`). |
+| lost for good | The first active member collects and seals the stream in the same way, which lifts the cap. |
+
+Collecting commits whatever is undecided. Requirements that only the origin had are lost, so the stream continues only
+after every replica has passed, in the other streams, every position that the origin can have used.
+
+**Tombstones** are purged below the purge horizon: the position up to which every replica, live or not, has durably
+settled everything, minus the maximum version age (30 s). A replica whose watermarks are below a peer's horizon
+lacks every range, as a new one does.
+
+**Imports** write versions of any age under a **purge hold**, which spreads with the peers' statuses and keeps each horizon
+below those versions until the import has ended and its writes have settled everywhere (`HoldTable`). Replicas purge only up to
+the lowest of their horizons, and below every hold that one of them reports, since a repair can raise a horizon past a hold. An origin admits such a write if it and a replica in another failure group both have the hold and
+a horizon below the version (`PurgeHolds`).
+
+**Backups** scan each shard at any replica, and then cut all shards at one position (`BackupRun`). Each export reports what its rows depend on, and each cut how far it has
+every stream; the backup is complete when the first is inside the second (`CutCheck`). The next continues from a `SettledCursor`, below which a `BackupHold` keeps the horizons.
+
+**Anti-entropy** compares digests of about 1 MiB of rows that all replicas have settled every 2 to 16 s, repairs differences and counts
+them (`AntiEntropy`). The protocol does not rely on it.

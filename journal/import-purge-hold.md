@@ -147,3 +147,9 @@ an export with them. Times cover the whole command, on 32 cores.
 | --- | --- | --- |
 | `--records 8000000` (values of 256 bytes) | 236,000 and 324,000 records a second in two runs; 0.00% of the writes repeated | 5be2b2f |
 | `--records 8000000 --interruptions 10` | 0.00% repeated, and 137,000 records a second including the restarts, in one run | 5be2b2f |
+
+## Details: Commands
+
+| commands | differences from Redis |
+| --- | --- |
+| `DEL`, `UNLINK` | delete the string and the fields that the session can see, in a hash of any size, not atomically; a concurrently added field survives, but not one of an earlier [import](../docs/import.md). While a restore, or an import of fields into the key's keyspace, is unfinished, and always at a node without replicas, they wait twice for the frontier, and fail with `UNREACHABLE` if two replicas of a key are down or cut off. If one has failed during the import, they wait up to 5 s for its [fence](../docs/frontier.md#fences), and otherwise fail too. Replicas that failed before a cancellation reached them have this effect until they return or are removed. A key whose newest write is unreachable counts as existing. If that write is to a field, they are refused until `HDEL` or `HSET` has replaced it |

@@ -41,3 +41,13 @@ a transfer. If its own repair had finished meanwhile, it omitted nothing, althou
 - The list is lost when the survivor restarts, its shard changes, or it exceeds its budget. The rows then come first, as before.
 - Requested keys are not fetched first. Clients read them from the other replicas.
 - A changed partition is refused as a whole, until all deferred rows of its shard have arrived.
+
+## Details: Keys before values
+
+While a peer is not live, a replica records in memory which partitions change (`ChangedPartitions`). If more than 4,096 have, or
+more than a window of rows (4 MiB) was written, the peer's catch-up brings that list with the watermarks, and the partitions become missing ranges. The returning replica then
+acknowledges writes and serves all other keys while the rows follow. As the last resort it also serves a changed key to a context
+from before the outage.
+
+Only rows that a third replica has are deferred. A node records one partition for each 64 bytes of `max_unsettled_bytes`, and at
+most 1,048,576 for a shard. Beyond that, or after its own restart or a change of the shard, it sends the rows first.

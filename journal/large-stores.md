@@ -52,3 +52,19 @@ The 24,083 tables opened in 3.5 s, and listing them takes 0.17 s, once for each 
 
 A node with 40 GB under the main job's mix, a disk that is 75% full, gets on 30,000 open tables, reads that the event loop submits, and
 compressible values in workloads. The batched reads of a purge were not timed.
+
+## Details: Large stores
+
+Three nodes with one shard and rows of 920 bytes of JSON, on an overloaded host. Each figure is from one run. Sizes are those of keys and values.
+[Performance](../docs/performance.md#cold-data) has the main job on cold data, and [backups](../docs/performance.md#backups).
+
+| | 0.37 GB, 16 MiB of memory | 3.7 GB, 128 MiB | grows with |
+| --- | --- | --- | --- |
+| 4,000 ops/s a node: CPU µs an operation; disk reads a miss; bytes written per byte | 75; 1.10; 4.9 | 62; 1.13; 3.3 | the number of levels |
+| restart, s | 2.3 | 1.7 | tables: 8 s with 26,400 |
+| catch-up of 90,000 writes with the restart: s; MB sent | 4.0; 78 | 4.4; 86 | the change |
+| anti-entropy, MB/s read | 0.6 | 0.55 | nothing |
+| an old volume with 1,000 changed keys: s; MB sent | 6; 30 | 47; 41 | **the store**, which both ends read |
+| rebuild at a round trip of 92 ms: s; bytes sent per byte | 8.6; 0.29 | 43; 0.29 | the store |
+| comparison of all rows, s | 5 | 47 | the store |
+| after `add-node`, until the old node has freed the space | at once | at once | nothing |

@@ -39,3 +39,11 @@ A blocking get of 1 MiB takes 1.1 ms, so the scan now costs its ten round trips 
 
 Larger pages were rejected on paper. They would save round trips across a WAN, but would hold the event loop four times as
 long, which is the other problem.
+
+## Details: Write
+
+A large value can take longer than the failure timeout on a slow link. While the transport reports that one is arriving, in
+either direction, the origin waits up to ten timeouts, and its peers do not resubmit its writes. If its stream is silent, they postpone
+that and the fence only for a message from the origin, and for at most 11 timeouts (`SlowLinks`). The stream's
+other writes wait behind the value, and the origin may be capped meanwhile. On a relayed route each end sees only its own link to the relay,
+and reports it to the other in its route probes.

@@ -132,3 +132,18 @@ In `DISK_LOSSES` and `VOLUME_FAULTS`, `DestroyedCopies` decides for each shard w
 The simulated operator runs the production merge, and often interrupts it. It accepts a loss only there, and in [two cases](loosened-checks.md#details-what-the-simulators-oracle-exempts) that may lose no write, which
 `oracle.acceptances_without_loss` counts. Any other shard must recover by itself, and in `DISK_LOSSES` all must unless two disks were destroyed or a block damaged. Before an acceptance, no replica may answer a new session
 with less than a write that no disk holds, or with a value whose delete was purged.
+
+## Details: Lost copies
+
+A replica that starts without its data is `EMPTY`, then `RECOVERING` until it has collected its stream (`ReplicaPhase`). That does not wait for the rows if every peer has all rows, no gap and the whole stream. Only
+a node's [first start](../docs/deployment.md#the-first-start) makes it `NEW`, and a shard is created only if all its members are
+(`ShardCreator`). A peer that has the node's stream, or a frontier that has passed a member, exposes a host that has lost its record of that start. The earliest creation spreads to all nodes, which refuse older tokens (`ClusterCreation`).
+
+Acknowledged writes may be gone if members at two sites are `EMPTY`, `RECOVERING`, or dead and not yet sealed (`LostCopies`). Each
+replica then refuses keys that have no version above the loss, and purges no tombstone (`ShardLoss`). The refusal follows from the map
+and the statuses at once, before it is logged (`LossMonitor`). If the loss began before the [time origin](../docs/protocol.md#time), it covers all versions.
+
+| The two members | Their streams |
+| --- | --- |
+| both run without their data | Stand still, in all their shards, so that a disk that returns is merely behind. They continue once one has returned, or an operator has accepted the loss |
+| at least one is dead | Continue or are sealed once every replica has logged the lost positions. The refusal lasts until an operator accepts the loss |

@@ -62,3 +62,56 @@ finds the old version. Nodes that serve none pay nothing.
 
 Sending the hashes of changed keys ahead of their values, to shorten the window in which a returning replica refuses a
 whole shard.
+
+## Details: Read
+
+With the session's context C:
+
+1. **Guard** (`Guard`). For each origin, `complete` is at least C's limit. The replica has received each dot of the
+   key that C lists or that a requirement covered by C names, unless it returns a newer version. A scan checks the dots of its
+   partition, and their digests tell which are overwritten or outside its range (`MissingWrites`). Otherwise the
+   request waits up to 100 ms, and then the client tries the other replicas. A replica that lags F answers only when
+   no other can, and then never with "not found".
+2. **Gate** (`Gate`). With V = C united with F, a committed version is visible if V contains its dependencies' limits,
+   and each of their dots is listed in C or is at or below V's timestamp. The newest visible version at or below V's
+   timestamp is returned, or a newer one that C lists. While C has fewer than 8 dots, any newer visible version is
+   returned, which makes most writes visible on arrival.
+3. **Inheritance** (`ReadResult`). The reply's context adds the version's dot and dependencies; for a settled version,
+   `F|p` at its stored position; for an absent key, F up to the purge horizon. Each dot that F covers is replaced by
+   `F|p` (`ContextCompactor`).
+
+When F covers a committed version and its dependencies, it is **settled** (`Settler`): moved from a bounded table in
+memory to the version store, with one position in place of its metadata. Nothing queues behind a hidden write. A full
+table refuses client writes. At 2.5 times that size, including the settled writes that a checkpoint in flight or a full store
+still holds, the node refuses appends, and while its store is full too it starts no transfer.
+
+## Details: Listing and change feed
+
+A **listing** reads each partition's stored rows up to its first item (`PartitionLister`). The guard covers the whole range. A partition with
+unsettled writes is left to a scan by the client, which also merges the shards in key order (`PartitionListing`).
+
+A **feed** lists changed keys, and reads each as a stable get of the consumer's session (`FeedService`). A shard's cursor has a position P: each
+write up to it has been delivered, or a newer version of its key will be. Only a replica that has settled P serves it.
+
+| Source of the keys (`ChangedKeyLister`) | When |
+| --- | --- |
+| the replica's `ChangeRing`: merged rows, and unsettled writes that F covers | it still has the cursor's offset, or every row above P |
+| the store's change index | otherwise |
+| a scan of the shard | for a full copy, or if no replica's index reaches P |
+
+At the start of a pass the replica notes the position that it has settled and F has passed, and P rises to that at the end. Tombstones stay for the
+keyspace's retention below the purge horizon, and a page is refused if P is lower after it was listed.
+
+## Details: While an origin is down
+
+Survivors relay its stream to each other, and resubmit its undecided writes as retries, because it may have
+acknowledged some (`Resubmitter`). A resubmission may exceed the maximum version age, since the purge
+horizon stays below its version until every replica has settled it (`ResubmissionBarrier`). An imported item of a deleted partition is resubmitted as a tombstone.
+
+Committed dots above the cap remain in tokens and dependencies. Each is **handed off**: a live replica that holds it
+appends a **requirement** that names it to its own stream. Once F covers the requirement, `F|p` replaces the dot. A
+replica that lacks the named write refuses that one key to contexts that cover the requirement.
+
+A dot that no reachable replica holds stays explicit, and is stored with the versions that depend on it, so only
+sessions that depend on it are refused. Above 32 such dots, those of shards with no live replica merge into one **shard dot** per
+stream, which refuses the whole shard. The others merge only if a write has more than 192, or a token has no room for them.

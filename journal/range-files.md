@@ -121,3 +121,13 @@ a node received 2.02, 4.35 and 14.7. At 4 MB/s none of 16 concurrent pieces had 
 ## What stays
 
 The transfer of rows remains. It serves feature level 4, small stores, deferred rows after an outage, and every partition that a file or a digest leaves undecided.
+
+## Details: Range files
+
+A range file is one table of the last level's format, with the rows of a key range as merge operands. A store ingests it by a hard link, after
+it has checked every block and indexed the tombstones and expiries. Files may overlap or repeat, since the newer version of a key wins.
+Their rows are not in the change index, so a catch-up from before an ingestion scans its shard.
+
+A file enters the last level only if no level has a key in its range. While an empty store is being filled, flushes therefore write their rows under a prefix,
+and reads look at both keys. Those rows move to their own keys 20 s after the last copy. In a store that already has rows, as after `remove-node`, files enter
+level 0 and are rewritten in each level, and the copy slows to the pace of compaction.

@@ -55,3 +55,18 @@ retries reuse the write's version, so they cannot overwrite a later write. A new
 write, and wins over the session's failed ones. A Redis command that got no reply [may take effect later](../docs/redis.md), as in Redis.
 A node sees a half-close only after all data before it. While a large pipeline still waits in the kernel of a client that accepts replies, it therefore
 counts as open, and can win over that client's write on another connection. So can a command that starts over 5 s after the half-close, if its replica does not show that write yet.
+
+## Details: Write
+
+A version exceeds every position in its context, and so every version in its causal past. The exception is a **backdated** write of a
+[Redis client that may have left](../docs/redis.md#after-a-disconnection): its node has read the key under that context, and the version exceeds the result.
+
+## Details: After a disconnection
+
+A command that got no reply may take effect later, as in Redis, and the node prevents that from overwriting a later write wherever it can know.
+Commands run for up to 5 s after a disconnection, but each write is dated at the last time at which its client had provably not closed or half-closed, so it loses to every put and delete since.
+As any indeterminate plain write, it can replace the result of a later [transaction](../docs/guarantees.md#transactions) such as `INCR`, and a late `INCR` still adds.
+Only a command that the network, a proxy or [a full receive window](../docs/guarantees.md#failed-writes) delivers late looks like a new one, and wins; the Java client and [writes with a time](../docs/redis.md#writes-with-a-time) are not exposed to that.
+A client that closes its sending side, as netcat does, still gets its replies, or one `OVERLOADED` for all commands that did not fit in memory.
+Its writes, and those of a pipeline that exceeds the node's buffers, fail with `TIMEOUT`, unwritten, if the client may have left and the key has changed since,
+the node read them after a pause, or the client has accepted no reply for 5 s. Keep the connection open, and send them again.

@@ -172,3 +172,14 @@ recovered, since the readers of a write that depended on the bound would be refu
 
 Tokens work in all cases. A node whose `started` directory is read-only loses its record at every restart.
 [Guarantees](../docs/guarantees.md#limits-of-the-promises) states what the session assumes of operators.
+
+## Details: The site's session
+
+A reply therefore waits until the site's other nodes have its result in their [causal past](../docs/site-session.md):
+
+| median latency, on one 32-core host | 3 sites 30 ms apart, 2 nodes each | 12 sites, 1 node each, at `ap1` |
+| --- | --- | --- |
+| write in a connection's own session, 200 writers | 41 ms | 79 ms |
+| write in the site's session, one writer | 35 ms | 77 ms |
+| write in the site's session, 200 writers | 198 ms | 436 ms |
+| read of the keys of those writers | 0.3 ms | 0.1 ms |

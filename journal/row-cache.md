@@ -45,3 +45,25 @@ expectation that a denser index would help was wrong; its longer probe sequences
 The prefetch of gets in `ClientConnection` decodes each key twice. In a whole node it still saves 3% of the event loop's
 time, as does the prefetch of merges. Without `ScanCache`, a workload with scans needs 50% more CPU time
 ([ablations.md](ablations.md)).
+
+## Details: Operations
+
+| operation | how it works |
+| --- | --- |
+| write | Replaces the key's row in the cache, so a hot key reaches the disk once per flush. It never reads. If the key is not cached and the timestamp is above that of every uncached row, the row is known to be the newest. Otherwise it is written as a merge operand, and RocksDB keeps the higher version |
+| get | Answered on the event loop if the row, or its absence, is cached. Otherwise it is read in a batch; see below |
+| scan | Answered on the event loop if the partition's last scanned range, of one or more pages and up to 256 keys, and its rows are cached. Otherwise a reader thread merges RocksDB's rows with the unflushed ones |
+| catch-up | Reads the row cache, if that has evicted none of the changed rows. Otherwise follows the change index in a snapshot, and reads its rows in sorted batches. Scans the shard's key ranges instead if the index has been trimmed, or lists more than one change per 4 keys |
+| tombstone purge | After each flush, examines the next 20,000 tombstone copies, plus two for each new one. If a flush or a catch-up is waiting, it stops after 1,024 and leaves the rest to the next pass |
+| expiry purge | After each flush, reads the rows of the due index entries, and removes the expired ones. If that has shrunk the store by a third, a compaction of all tables starts |
+| dropping a shard | Deletes the tables that have only its keys, unless an open cursor covers them, and writes one range deletion for each of its key ranges. A compaction of the remaining tables starts at once, and frees their space once no older cursor is open. A checkpoint starts too, after which the log's old segments are deleted and the rest of the current ones is zeroed |
+
+The row cache is a circular buffer with a hash index. Eviction spares a row once for each of up to seven uses, and a
+full cache admits a row at its second miss. Unflushed rows are never evicted. A
+checkpoint starts when they span 40% of the buffer, and writes pause at 90%. A row above 1/64 of the buffer is not
+cached, and waits for its flush on the Java heap. Such rows, changed keys with a sort key, and 24 bytes for each other
+unflushed row start a checkpoint at 1/24 of the heap or 64 MiB at most, and pause writes at three times that.
+
+Flushes, checkpoint files and new segments are written at twice the rate of the log plus 16 MB/s, so that log batches do
+not queue behind them. A flush runs at full speed once unflushed rows span 70% of the buffer, or a catch-up waits for it.
+So does a whole checkpoint once the next flush is due, the store is full, or it keeps settled writes of a quarter of `max_unsettled_bytes` on the heap.

@@ -306,3 +306,29 @@ because the preload ended after the planned start.
 The placement's balance holds on real processes for what it balances: the bytes that a node receives were 0.91 to 1.12 times the mean, where
 0.95 to 1.07 was computed. The log's bytes, with their padding, were 0.72 to 1.35 times the mean. CPU time was 0.30 to 1.58 times the mean, but the
 machines' speeds differ as much; the sites' means were 0.87 to 1.15.
+
+## Details: Measured
+
+[Performance](earlier-performance.md#separate-machines) has the throughput on separate machines, and
+[journal/scale.md](scale.md) the conditions of the figures below. All data fit in memory.
+
+| quantity | value | where |
+| --- | --- | --- |
+| bytes between nodes | 324 for each operation | 120 nodes at 4 million ops/s |
+| bytes to clients | about 1,170 for each operation | the same |
+| bytes to disk | 640 to 800 for each operation | 24 to 120 nodes; too short for deep compaction |
+| reads that leave the session's site | 17% | 48 nodes |
+| CPU of an idle node | 3.5% of a core | 900 nodes, with a tick of 160 ms |
+| event loop of a nearly idle node, at the default tick | 5% of a core, and 12% for the aggregator | a site of 75 nodes |
+| nodes that share a shard with a node | at most 9 | `placement --nodes-per-site 76` |
+| nodes that a node has dialed, including aggregators, relays and witnesses | 113 at the median, and up to 339 | [1,008 nodes](earlier-fault-performance.md#1008-nodes), after three outages |
+| convergence under load | proved after 15 to 45 s | 1,008 nodes on 120 busy machines, after an outage of 25 s; see [fault-performance.md](earlier-fault-performance.md#1008-nodes) |
+
+## Details: Sizing sites for an outage
+
+An outage does not load the survivors evenly. A site that holds the last live replica of a home serves all its requests.
+In the default topology with both large groups down, na4, eu4 and eu3 sent 2.7, 3.2 and 1.8 times their usual bytes, and the
+other four sites 1.1 to 1.2 times. `causalkv placement` shows each site's worst outage. Either [accept slower writes](../docs/topology.md#load-in-an-outage),
+or list more nodes for such sites in
+the [hosts file](../docs/deployment.md#a-cluster-on-separate-hosts). The measured layout is sized for that one pair of groups; to
+keep the full rate through any pair, size each site for its own worst pair.

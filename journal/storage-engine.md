@@ -109,3 +109,43 @@ was correct. `multiGetAsList` is not used, because it has no way to report the e
 ## Later changes
 
 `cold-reads.md` replaces the reads of misses, and with that the choice of 16 KiB blocks. `large-stores.md` replaces the compaction style and adds compression.
+
+## Details: Files
+
+| path under `storage/` | contents |
+| --- | --- |
+| `lock` | held by the running node |
+| `identity`, `identity.copy` | format version, cluster id, node id and their checksum, as text. One version covers all files |
+| `log/checkpoint`, `log/checkpoint.copy` | the position at which replay starts, the store's write count, the chained digest of the earlier frames, and the snapshot |
+| `log/NNNNNNNNNNNNNNNN.log` | segments. Each is filled with zeros once, and renamed for reuse after a checkpoint |
+| `log/erasure.pending` | exists while the segments are being erased after a shard was dropped |
+| `store.old/` | the remaining tables of a store that is being rebuilt |
+| `store/` | RocksDB, without a write-ahead log of its own |
+| `store/manifest.copy` | a copy of RocksDB's manifest |
+| `store.losses` | damaged key ranges that the log does not have yet |
+| `reserve` | allocated space for starts on a full volume. It holds no data |
+| `scratch/` | range files that are being sent or received. Each start empties it |
+| `damaged/` | bytes that recovery could not use, for inspection by hand. The node never reads them |
+| `*.tmp` | files that are being written. Recovery never reads them |
+
+## Details: Benchmark
+
+`StorageBenchmark` drives one data directory as a node does, checks every read, and prints CPU time by thread, disk
+traffic and resident memory. It writes to `java.io.tmpdir`.
+
+```
+bin/causalkv --help >/dev/null && bin/mvn -q -pl server/storage -am test-compile
+MALLOC_ARENA_MAX=2 "$JAVA_HOME/bin/java" @bin/jvm.options -XX:+UseSerialGC -Xms1g -Xmx1g -XX:+AlwaysPreTouch \
+  -XX:+UseTransparentHugePages -DmemoryMiB=256 -cp "server/storage/target/test-classes:$(ls -dt build/lib-* | head -1)/*" \
+  io.causalkv.storage.benchmark.StorageBenchmark
+```
+
+| property | default | meaning |
+| --- | --- | --- |
+| `keys`, `valueBytes` | 1000000, 1024 | the data |
+| `memoryMiB` | 2048 | `memory_bytes` |
+| `theta`, `seed` | 0.99, 1 | the Zipf distribution of reads and writes |
+| `writesPerBatch`, `readsPerBatch` | 100, 190 | the operations for each log batch |
+| `writesPerRun`, `runs` | 4000000, 3 | the length, after one run of warm-up |
+| `prefetchKeys` | 16 | the gets that are prefetched together; 0 for none |
+| `outageWrites` | 2400000 | the writes that a final catch-up cursor covers |

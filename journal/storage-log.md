@@ -38,3 +38,17 @@ The floor is 50 µs a batch, plus about 0.2 µs for one copy and one CRC32C of 1
 The profile puts the difference in the thread's sleeps (for the batch, the write and the device's flush) and in waking
 the event loop. Submitting the write from the loop with io_uring would remove some of them, but would move the encoding
 onto the loop. It was not tried.
+
+## Details: Faults
+
+| fault | result |
+| --- | --- |
+| crash or power loss | Replay restores every acknowledged batch. An invalid last frame is a torn write, and is overwritten |
+| a damaged, truncated or missing file | See [damage](../docs/storage.md#damage) |
+| a wrong checksum in the last frame, or an old copy of the whole directory | The log ends below the [batch counter](../docs/protocol.md#remounted-volumes), which is outside the volume. The node recovers as from an empty disk, but keeps its rows |
+| failed write or fsync | Nothing more is reported durable, and the node stops. The operation is not retried |
+| less than `min_free_disk_bytes` free | Writes are refused until space returns. Reads continue. The node holds up to three times `max_unsettled_bytes` of its peers' writes, and then falls behind |
+| no space during a write | The whole write is repeated every 200 ms, and its acknowledgment waits. RocksDB repeats a compaction until it fits, which keeps the disk busy and nearly full, except after an exceeded quota, which stops the node |
+| no space at a start | The node frees one log segment plus 4 MiB of `reserve`, and serves reads. The file covers four such starts, and grows only while that leaves more than `min_free_disk_bytes`. If that frees nothing for its user, as below the blocks that ext4 keeps for root, it opens the store read-only until 4 MiB are free. A repair needs space |
+| stalled disk or frozen file system | Acknowledgments wait, and cached reads continue |
+| directory of another cluster, node or format version, or one in use | The node refuses to start and changes nothing |

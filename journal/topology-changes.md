@@ -167,3 +167,17 @@ The command restarts one node at a time, or with `--by-site` one site at a time.
 nodes can keep every key readable and writable: that they have the replicas, a quorum of failure groups, a majority of each serving site's [registrars](../docs/site-session.md#roles), and a relay for each
 [failed link](../docs/frontier.md#failed-links). After it, it waits until the nodes have been serving for 3 s. A node
 stops gracefully on SIGTERM, and clients retry elsewhere, so no request fails.
+
+## Details: Map changes
+
+A context carries the newest map epoch that its session has seen, and a node with an older map refuses it. No replica
+can therefore overlook an origin that it does not know yet. A split divides a replica's entries and keeps its
+watermarks, which hold for any subset of its keys. An append that crosses a split is divided in the same way, or waits
+for the map (`SplitRouter`). [Topology changes](../docs/topology-changes.md) gives the steps.
+
+Only the drop of a member deletes a copy, and `DeletionRule` decides it. The member first stops counting as a second copy.
+Once all members report that map, the highest position that any has received is a barrier. All others must be complete up
+to it with no gap, and have the member's sealed stream in a checkpoint (`Handover`).
+
+A newer epoch in a multi-get repeats a read, because the replica may not have known an origin. It does so only once: a
+new stream starts above the watermarks that all members reported under the preceding map.

@@ -43,3 +43,28 @@ Each was removed alone. The tests are in `ConsensusTest`, `RegisterTest` and `Wr
 | C8 during a loss | `copiesNoRegisterFromAMemberWithoutItsVolume` |
 | C9 the client resends | `repeatsATransactionThatMayHaveRunOnlyWithAReceipt` |
 | precedence; draining | `returnsTheLeadershipToTheHomeWithoutAnIndeterminateTransaction` |
+
+## Details: Transactions
+
+Each shard has one Paxos register, whose value is the list of open **decisions**: the writes of transactions that not enough replicas have in their streams yet
+(`ConsensusService`). A quorum is all members but one, so it includes a copy of every acknowledged write. The preferred leader is the first live member, home first.
+A leader that has sent a round within the failure timeout has precedence. The preferred member asks it to finish its proposals and resign, so only a fault leaves a transaction indeterminate.
+A member that is new, wiped or rebooted votes once it has copied the registers of all others, which it does not while two disks are missing that may return (`RegisterCopy`).
+
+1. Other members forward a request, once (`TransactionRouter`).
+2. The leader evaluates all waiting requests of a partition in one **cycle**, on the newest committed versions, with the guard and without the gate (`LatestRead`).
+3. It gets their decision chosen. A cycle that writes nothing needs that round too, which proves that the leader is current.
+4. Each vote lists the voter's writes of those keys that the leader may lack, decided or not (`UnseenWrites`). If one is newer than what it read, the leader withdraws the
+   decision, awaits that write's, and repeats the cycle once.
+5. It appends the decision to its stream until it commits, and answers. The partition's next cycle then begins (`PartitionQueue`).
+
+A decision closes once a quorum knows its commit. A new leader first reaches the watermarks of a quorum, and publishes the open decisions again; nothing else resubmits them.
+
+| Rule | The version of a result, whose **base** is the version that the leader read |
+| --- | --- |
+| V1 | It has the base's timestamp and id, and the leader's time as its **revision**, so no plain write lies between the two |
+| V2 | If the base is absent or below the position that all replicas have settled, minus the maximum version age, the timestamp is that position |
+| V3 | An open decision holds the purge horizon below the watermarks at which it was evaluated (`ResubmissionBarrier`) |
+| V4 | A result that an unfinished import could overwrite is refused |
+
+A result depends on its sessions' contexts and on all that they read, except the single writes that it replaces.
