@@ -87,6 +87,32 @@ machine, once each, with no fault; groups do not compare.
 - After a slow submission the loop left log writes to the log's thread for 200 times as long, up to a minute, so a preload could cost 58 for that long.
   The ratio is now 50, and the limit 10 s.
 
+## At 500 operations a second
+
+A node then had about 690 arrivals a second, just below the 700 from which it polled. It woke about 1,300 times, and its log's thread, which takes a quarter of the time, 1,730 times.
+The profile is flat: the kernel has 25 to 30%, and no Java class 3%. Tiers 2 and 3 of the compiler have 4% after 90 s.
+
+Variants alternated every 4 s in one cluster. Figures are thousandths of a core for each node. The machine's load was 77 to 92 on 32 cores, so the share inside the budget could not be compared.
+
+| variant, cumulative | 24 nodes | 12 nodes, soon after the start |
+| --- | --- | --- |
+| none | 140 | 127 |
+| decisions, and the appends of an origin that has a nearer follower, wait up to 20 ms for another batch | 125 | 106 |
+| **poll every 1.7 ms** | 112 | 99 |
+| poll every 2.5 ms; not adopted, since it costs the write budget at higher rates | 101 | 94 |
+
+In a run with the other order, polling alone gave 122 to 111, deferring decisions 102, and deferring distant appends 95.
+
+The node now polls from 350 arrivals a second, and defers for 14 ms, and only while it polls. Lowering the threshold was not enough: 60 arrivals in a measurement often seemed to fall by a quarter, and a model of the clients
+batched for 76% of the time at 600 a second. A measurement now lasts until 150 arrivals or 300 ms, which gives 99%.
+
+| separate runs, before and after | cores for each node | visibility p99, ms | load |
+| --- | --- | --- | --- |
+| 96 nodes, one pair | 0.134; 0.113 | 473; 463 | 167; 89 |
+| 24 nodes, three pairs | 0.135, 0.097, 0.120; 0.105, 0.101, 0.106 | 389, 549, 385; 406, 582, 414 | 67 to 179 |
+
+A starved node batches by itself, which probably explains the 0.097. An earlier release took 0.2 on a quiet machine, where a wake-up costs more; this one was not measured there.
+
 ## At 400,000 operations a second
 
 Three of four runs collapsed for tens of seconds, at different times: once in the outage, once after the heal, and once before any fault. In the

@@ -83,6 +83,7 @@ and a salvaged volume, and a node of that commit then ran on the result.
 - `l4_leaving_member_seal` gives no verdict: its member never becomes `LEAVING`. By reading, the script's link faults now also stop the control plane, whose polling they did not affect before.
 - A volume that returns after an acceptance always stops its node, whatever its clocks were.
 - `accept-loss` fails while a member is down, and a restore no longer fails when the members' own copy stalls.
+- `large_store_faults second_disk_loss` assumes that a rebuild takes over 35 s, which one by range files may not.
 
 ## Results of transactions
 
