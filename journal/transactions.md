@@ -61,7 +61,7 @@ Each rule was removed alone. The tests are in `ResultVersionTest`, `TransactionR
 | 2,000 a second while the leader is killed | exact, with no error; no reply for 2.1 s |
 | distinct keys: p99 above the fastest reply of the same site | 8, 11, 12, 13, 85 and 242 ms. The last was just after the start, at load 29. The 85 is unexplained |
 
-## Checkout and Cassandra
+## Checkout
 
 The machine was shared, with a load average of 50 to 175 on 22 cores, so these are lower bounds on speed.
 
@@ -75,6 +75,45 @@ The counter loses two replicas in the outage. At 5,000 a second, 20,000 buyers r
 With one replica down the rate fell to about 3,000 a second, and most retries were `OVERLOADED`.
 On 20,000 counters at 200 a second, a transaction exceeded its round trips by 7 ms at the median and 27.5 ms at p99; by 12 and 82 ms at a higher load average.
 A purchase on the hot key takes about 400 ms beyond its round trips, because it waits until the frontier covers its cart (C10).
+
+## The stall after the heal
+
+The same checkout in the simulator, where CPU time is free, resumed 2 s after the heal and had no backlog 2 s later. So retries, open decisions and the register copy were wrong guesses. Profiles and
+counts of the node processes showed three other causes:
+
+| cause | evidence | change |
+| --- | --- | --- |
+| The table that proves convergence kept each range in one sorted array, and a partition is never split across ranges | With 200,000 receipts in one partition, insertions were 66 to 88% of the event loop's samples at its three replicas | Blocks of 256 entries |
+| The probe's sample of 10,000 keys was half of the hash space, because it did not count the purchases' keys | Each round dumped half of all carts and orders | It counts them |
+| A decision held 1,024 items, and each receipt is one | With one replica down, the simulator's leader managed 4,800 a second and its backlog grew | 4,096 items |
+
+The first two slow only a cluster that `bench` is measuring. The changes were measured together, once, and the runs had different cores, so only the evidence above separates them from the machine's load.
+
+| 5,000 a second | before: 22 shared cores, load average 108 to 125, with a profiler | after: 6 shared cores, 135 falling to 68 |
+| --- | --- | --- |
+| sales a second with the leader down | about 3,100 | about 5,000, after a burst of 10,800 |
+| no reply after the heal | 9 s, and another 4 s | 11 s |
+| convergence | 37 s | 17 s |
+| longest purchase, with the outage of 15 s | 85 s | 31 s |
+| retries after `OVERLOADED` | 644,808 | 50,349, nearly all in the warm-up |
+| sales | 220,790, and 29,210 left | 250,000 of 250,000 |
+
+The 11 s that remain are the restart of five nodes on those cores. The later of the two replicas listened after 6.5 s and joined the frontier after 10.0 s, and the election ended after 10.5 s.
+
+## What an uncontended transaction waits for
+
+It waits for no timer, only for four log writes in sequence: the leader's vote, a voter's, the entry, and its second copy. Each may first wait for a batch in flight.
+
+| simulated log write, 200 transactions a second | p50 above the round trips | p99 |
+| --- | --- | --- |
+| 2 µs | 0.01 ms | 0.4 ms |
+| up to 1 ms | 3.0 ms | 5.0 ms |
+| up to 4 ms | 14 ms | 22 ms |
+
+A p99 within 25 ms therefore needs log writes of under about 4 ms, including the polls of a node that batches. It has not been measured again on node processes.
+These runs had the simulator's deferral of appends off. With it they show 40 ms, probably because a deferred message there delays later ones, whereas a real connection flushes it with them.
+
+## Cassandra
 
 | `compare-peers --conditional-writes --duration 10`: applied writes a second | Cassandra | causalkv |
 | --- | --- | --- |
