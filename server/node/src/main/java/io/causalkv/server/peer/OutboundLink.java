@@ -1,8 +1,8 @@
 package io.causalkv.server.peer;
 
-import io.causalkv.client.model.Address;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.protocol.message.PeerMessage;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -54,7 +54,7 @@ final class OutboundLink {
         this.address = address;
         PeerHello hello = helloSupplier.get();
         description = "peer=" + hello.receiverId() + " lane=" + hello.lane() + " address="
-                + new Address(address.getHostString(), address.getPort());
+                + NetUtil.toSocketAddressString(address.getHostString(), address.getPort());
     }
 
     /** Returns false if the message was dropped. */
