@@ -83,7 +83,7 @@ counts of the node processes showed three other causes:
 
 | cause | evidence | change |
 | --- | --- | --- |
-| The table that proves convergence kept each range in one sorted array, and a partition is never split across ranges | With 200,000 receipts in one partition, insertions were 66 to 88% of the event loop's samples at its three replicas | Blocks of 256 entries |
+| The table that proves convergence kept each range in one sorted array, and a partition is never split across ranges | With 200,000 receipts in one partition, insertions were 66 to 88% of the event loop's samples at its three replicas, in the worst 10 s of each | Blocks of 256 entries |
 | The probe's sample of 10,000 keys was half of the hash space, because it did not count the purchases' keys | Each round dumped half of all carts and orders | It counts them |
 | A decision held 1,024 items, and each receipt is one | With one replica down, the simulator's leader managed 4,800 a second and its backlog grew | 4,096 items |
 
