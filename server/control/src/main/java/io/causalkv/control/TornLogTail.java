@@ -79,7 +79,10 @@ final class TornLogTail {
         return IntStream.rangeClosed(offset + 1, Math.min(offset + MAX_LENGTH_BYTES, checksumOffset))
                 .anyMatch(payloadOffset -> {
                     byte[] corrected = Arrays.copyOfRange(segment, offset, endOffset);
-                    Fields.writeVarLong(Unpooled.wrappedBuffer(corrected).clear(), checksumOffset - payloadOffset);
+                    // Not in place, because the encoder may zero the bytes that follow.
+                    ByteBuf length = Unpooled.buffer(MAX_LENGTH_BYTES);
+                    Fields.writeVarLong(length, checksumOffset - payloadOffset);
+                    length.readBytes(corrected, 0, length.readableBytes());
                     return isValidEntry(corrected, 0);
                 });
     }
