@@ -13,6 +13,8 @@ import io.causalkv.audit.history.Operation;
 import io.causalkv.audit.history.Window;
 import io.causalkv.audit.traffic.ClusterAccess;
 import io.causalkv.audit.traffic.Traffic;
+import io.causalkv.audit.transaction.Attempt;
+import io.causalkv.audit.transaction.TransactionChecker;
 import io.causalkv.client.model.Address;
 import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.LocalCluster;
@@ -32,7 +34,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run: it records traffic under faults in {@code directory}, and checks the record. */
-record Audit(Path directory, int cohortCount, long seed) {
+record Audit(Path directory, int cohortCount, int transactionSessionCount, long seed) {
     /** Small, so that a leak exhausts the heap within the run. */
     private static final long HEAP_BYTES = 256L << 20;
 
@@ -112,7 +114,7 @@ record Audit(Path directory, int cohortCount, long seed) {
     private @Nullable String recordHistory(ClusterMap map, ClusterAccess access, Schedule schedule)
             throws IOException, InterruptedException {
         try (var windows = new HistoryFile<Window>(HistoryFile.getWindowsPath(Files.createDirectories(directory)));
-                var traffic = new Traffic(map, access, directory, cohortCount, seed)) {
+                var traffic = new Traffic(map, access, directory, cohortCount, transactionSessionCount, seed)) {
             try {
                 schedule.runSchedule(traffic, windows);
                 return null;
@@ -131,6 +133,8 @@ record Audit(Path directory, int cohortCount, long seed) {
                     .toList()
                     .forEach(CompletableFuture::join);
         }
+        TransactionChecker.checkHistory(
+                HistoryFile.readRecords(Attempt.getHistoryPath(directory), Attempt.class), findings);
     }
 
     private void checkCohort(int cohort, List<Window> windows, Findings findings) {

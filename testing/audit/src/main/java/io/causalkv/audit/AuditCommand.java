@@ -36,6 +36,9 @@ public final class AuditCommand implements Callable<Integer> {
             description = "Independent groups of 29 sessions, 4 connections without a token and 1,024 keys.")
     private int cohortCount = 12;
 
+    @CommandLine.Option(names = "--transaction-sessions", description = "Further sessions, which run transactions.")
+    private int transactionSessionCount = 24;
+
     @CommandLine.Option(
             names = "--directory",
             description = "A new directory for the history and the nodes; by default a temporary one.")
@@ -115,7 +118,7 @@ public final class AuditCommand implements Callable<Integer> {
         }
         Path root = (directory == null ? Files.createTempDirectory("causalkv-audit-") : directory).toAbsolutePath();
         System.err.println("The history, the samples and the nodes' logs are in " + root);
-        Audit.Result result = runAudit(new Audit(root, cohortCount, seed));
+        Audit.Result result = runAudit(new Audit(root, cohortCount, transactionSessionCount, seed));
 
         Findings findings = result.findings();
         findings.getCounts().forEach((name, count) -> System.out.printf("%,12d  %s%n", count, name));

@@ -34,7 +34,7 @@ class AuditTest {
     void findsNoSafetyViolationUntilTheRecordIsCorrupted(@TempDir Path directory) throws Exception {
         Topology topology = TopologyReader.parseText("test", "sites: {a: {}, b: {}, c: {}, d: {}, e: {}}");
 
-        Audit.Result result = new Audit(directory, 1, 1)
+        Audit.Result result = new Audit(directory, 1, 8, 1)
                 .auditLocalCluster(
                         new Audit.LocalSetup(topology, 1, 0, false),
                         List.of(Scenario.TWO_GROUPS_POWER_LOSS),
@@ -63,7 +63,7 @@ class AuditTest {
                     ClusterAccess.readSecrets(cluster.getDirectory().resolve("security"));
             long faultSeconds = Instant.now().getEpochSecond() + 20;
             List<String> schedule = List.of(String.format(Locale.ROOT, "%d %<d %<d", faultSeconds));
-            var audit = new Audit(directory, 1, 1);
+            var audit = new Audit(directory, 1, 8, 1);
 
             assertNoSafetyViolation(audit.auditRunningCluster(address, access, schedule));
             assertThatIllegalArgumentException()
@@ -79,7 +79,8 @@ class AuditTest {
                 .noneMatch(Rule::isSafety);
         assertThat(result.findings().getCounts())
                 .containsKeys("READ JAVA OK", "READ REDIS OK", "WRITE JAVA OK", "WRITE REDIS OK")
-                .containsKeys("READ REDIS_SITE OK", "WRITE REDIS_SITE OK");
+                .containsKeys("READ REDIS_SITE OK", "WRITE REDIS_SITE OK")
+                .containsKeys("transactions: APPEND OK", "transactions: INCREMENT OK");
     }
 
     private static Set<Rule> checkCorrupted(

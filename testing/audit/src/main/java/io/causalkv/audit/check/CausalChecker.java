@@ -167,7 +167,7 @@ public final class CausalChecker {
             Set<Write> observed = getKey(item).findObservedWrites(clock);
             checkResult(
                     source == null || source.isDelete() ? Rule.FALSE_NOT_FOUND : Rule.STALE_READ, read, item, observed);
-            if (window != null) {
+            if (window != null || read.protocol() == Operation.Protocol.BACKUP) {
                 checkVisibility(window, read, item);
             }
             if (source != null) {
@@ -178,17 +178,18 @@ public final class CausalChecker {
         }
     }
 
-    /** During an outage, the writes from before it may be on unreachable replicas only. */
-    private void checkVisibility(Window window, Operation read, Item item) {
+    /** During an outage, the writes from before it may be on unreachable replicas only. A backup needs no window. */
+    private void checkVisibility(@Nullable Window window, Operation read, Item item) {
+        Window outage = window == null || window.faults().outages().isEmpty() ? null : window;
         long delayMicros = read.protocol() == Operation.Protocol.BACKUP ? 0 : VISIBILITY_MICROS;
         List<Write> acknowledged = getKey(item)
                 .streamAcknowledgedBefore(read.startMicros() - delayMicros)
                 .limit(VISIBILITY_WRITE_COUNT)
-                .filter(write -> window.faults().outages().isEmpty() || window.coversOperation(write.operation))
+                .filter(write -> outage == null || outage.coversOperation(write.operation))
                 .toList();
         if (!acknowledged.isEmpty()) {
-            findings.incrementCount("results checked for visibility, "
-                    + (window.faults().outages().isEmpty() ? "all sites up" : "in an outage"));
+            findings.incrementCount(
+                    "results checked for visibility, " + (outage == null ? "all sites up" : "in an outage"));
             checkResult(Rule.WRITE_NOT_VISIBLE, read, item, acknowledged);
         }
     }

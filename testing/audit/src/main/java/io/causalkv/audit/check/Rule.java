@@ -11,6 +11,8 @@ public enum Rule {
     FALSE_NOT_FOUND(true),
     /** A write has a lower version than a write of the same key in its causal past. */
     VERSION_ORDER(true),
+    /** The results of a partition's transactions, and of its reads, fit no serial order that respects real time. */
+    NOT_LINEARIZABLE(true),
     /** A write was acknowledged while fewer than two independent replicas were up. */
     WEAK_ACKNOWLEDGMENT(true),
     /** A valid request or token got an error that is documented as permanent. */

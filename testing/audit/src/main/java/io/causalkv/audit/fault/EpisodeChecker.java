@@ -10,6 +10,7 @@ import io.causalkv.audit.traffic.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -47,13 +48,11 @@ final class EpisodeChecker {
                 new Window(startMicros, HistoryClock.readMicros(), faults, promisesAvailability, replicaSites));
     }
 
-    /** Runs {@code export}, which must write {@code exportFile}, and records its result and a window around it. */
+    /** Runs {@code export}, which must take a backup and write it to {@code exportFile}, and records its result. */
     void recordBackup(Path exportFile, Activity export) throws IOException, InterruptedException {
-        recordWindow(FaultState.NONE, true, () -> {
-            long startMicros = HistoryClock.readMicros();
-            export.runActivity();
-            traffic.recordBackup(exportFile, startMicros);
-        });
+        long startMicros = HistoryClock.readMicros();
+        export.runActivity();
+        traffic.recordBackup(exportFile, startMicros);
         Files.delete(exportFile);
     }
 
@@ -79,5 +78,10 @@ final class EpisodeChecker {
         FaultControl.logEvent(
                 String.format(Locale.ROOT, "converged in %.1f s", (HistoryClock.readMicros() - healMicros) / 1e6));
         recordWindow(FaultState.NONE, true, () -> traffic.readAllKeys(readerSite));
+        List<Integer> failedPartitions = traffic.sweepTransactions(readerSite);
+        if (!failedPartitions.isEmpty()) {
+            findings.addViolation(
+                    Rule.NO_CONVERGENCE, healMicros, episodeName + ": transactions fail on " + failedPartitions);
+        }
     }
 }

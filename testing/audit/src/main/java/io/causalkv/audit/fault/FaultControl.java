@@ -114,7 +114,15 @@ final class FaultControl {
 
     /** Runs the command {@code name} of {@code causalkv} as an operator would, and throws if it fails. */
     void runCommand(String name, String... arguments) throws IOException, InterruptedException {
-        String description = name + " " + String.join(" ", arguments);
+        List<String> commandLine = new ArrayList<>(List.of(name));
+        commandLine.addAll(List.of(arguments));
+        commandLine.add("--directory=" + cluster.getDirectory());
+        runCommandLine(commandLine);
+    }
+
+    /** As {@link #runCommand}, for a command that does not use this cluster. */
+    void runCommandLine(List<String> arguments) throws IOException, InterruptedException {
+        String description = String.join(" ", arguments);
         logEvent(description);
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -123,10 +131,8 @@ final class FaultControl {
                 "-XX:TieredStopAtLevel=1",
                 "-cp",
                 System.getProperty("java.class.path"),
-                "io.causalkv.cli.CausalKvCommand",
-                name));
-        command.addAll(List.of(arguments));
-        command.add("--directory=" + cluster.getDirectory());
+                "io.causalkv.cli.CausalKvCommand"));
+        command.addAll(arguments);
         Path logFile = cluster.getDirectory().resolve("commands.log");
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -53,5 +53,16 @@ public enum Scenario {
     DRAIN_SITE,
     CHANGE_REPLICA_COUNT,
     /** A failure group is created, and then deleted. */
-    CHANGE_GROUP
+    CHANGE_GROUP,
+    /** Short faults of single nodes, in quick succession, so that the leaders of transactions keep changing. */
+    NODE_CHURN,
+    /** A node has a slow disk or slow links, and then a node fails. */
+    LAGGARD,
+    /** A wiped node copies its shards slowly, while it and its sources fail. */
+    INTERRUPTED_WIPE,
+    INTERRUPTED_ROLLBACK,
+    INTERRUPTED_LOG_REPAIR,
+    INTERRUPTED_MOVE,
+    /** Incremental backups, each while a node is down. The last is restored into a second cluster. */
+    BACKUP_CHAIN
 }

@@ -1,6 +1,8 @@
 package io.causalkv.audit.fault;
 
+import io.causalkv.audit.history.FaultState;
 import io.causalkv.audit.history.Window;
+import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.FaultTarget;
@@ -9,7 +11,9 @@ import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Site;
+import io.causalkv.topology.Topology;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,6 +42,9 @@ final class ScenarioRunner {
             List.of(200L, 900L, 5000L, 60_000L, Duration.ofDays(365).toMillis());
 
     private static final int LINK_SETS_PER_EPISODE = 10;
+    private static final int NODE_FAULTS_PER_EPISODE = 8;
+    private static final int BACKUPS_PER_EPISODE = 3;
+    private static final long RESTORED_HEAP_BYTES = 256L << 20;
     private static final double MAX_FAILED_LINK_FRACTION = 0.3;
 
     private final LocalCluster cluster;
@@ -45,6 +52,7 @@ final class ScenarioRunner {
     private final ClusterProbe probe;
     private final EpisodeChecker checker;
     private final Random random;
+    private final CopyScenarioRunner copies;
     /** The groups that may fail. The last site is in none of them, so its processes can show a slow leak. */
     private final Map<String, List<String>> sitesByGroup = new TreeMap<>();
 
@@ -59,6 +67,7 @@ final class ScenarioRunner {
         this.probe = probe;
         this.checker = checker;
         this.random = random;
+        copies = new CopyScenarioRunner(control, random, cluster.getDirectory());
         List<Site> sites = cluster.getMap().getSites();
         allSites = sites.stream().map(Site::name).toList();
         for (Site site : sites.subList(0, sites.size() - 1)) {
@@ -106,7 +115,12 @@ final class ScenarioRunner {
             case ROLLING_OUTAGE -> runRollingOutage();
             case OUTAGE_WITH_SECOND_FAULT -> runOutageWithSecondFault();
             case GRACEFUL_RESTART -> restartNode();
+            case NODE_CHURN -> runNodeChurn();
+            case LAGGARD -> runLaggard();
+            case INTERRUPTED_WIPE, INTERRUPTED_ROLLBACK, INTERRUPTED_LOG_REPAIR, INTERRUPTED_MOVE ->
+                copies.runInterruptedCopy(scenario, chooseNode());
             case BACKUP -> takeBackup();
+            case BACKUP_CHAIN -> extendBackupChain();
             case ADD_NODE -> addNode();
             case REBALANCE_AND_REMOVE_NODE -> rebalanceAndRemoveNode();
             case REPLACE_NODE -> replaceNode(false);
@@ -290,7 +304,72 @@ final class ScenarioRunner {
 
     private void takeBackup() throws IOException, InterruptedException {
         Path file = cluster.getDirectory().resolve("export.jsonl");
-        checker.recordBackup(file, () -> control.runCommand("export", file.toString()));
+        checker.recordWindow(
+                FaultState.NONE,
+                true,
+                () -> checker.recordBackup(file, () -> control.runCommand("export", file.toString())));
+    }
+
+    /** Adds backups to the run's repository while a node is down, and checks the export of each. The last is restored. */
+    private void extendBackupChain() throws IOException, InterruptedException {
+        Path file = cluster.getDirectory().resolve("export.jsonl");
+        String repository =
+                "file://" + Files.createDirectories(cluster.getDirectory().resolve("repository"));
+        for (int remainingCount = BACKUPS_PER_EPISODE; remainingCount > 0; remainingCount--) {
+            boolean isLast = remainingCount == 1;
+            List<Fault> faults = List.of(createNodeFault(isLast ? FaultAction.WIPE : chooseElement(OUTAGE_ACTIONS)));
+            control.injectFaults(faults);
+            sleepBetween(0, 4000);
+            checker.recordBackup(file, () -> {
+                control.runCommand("backup", "create", repository);
+                control.healFaults(faults);
+                if (isLast) {
+                    exportRestoredBackup(repository, file);
+                } else {
+                    control.runCommandLine(List.of("export", file.toString(), "--backup=" + repository));
+                }
+            });
+        }
+    }
+
+    private void exportRestoredBackup(String repository, Path file) throws IOException, InterruptedException {
+        var options = new ClusterOptions(Topology.fromMap(cluster.getMap()))
+                .setWanDelay(false)
+                .setHeapBytes(RESTORED_HEAP_BYTES);
+        try (LocalCluster restored = LocalCluster.startTemporary(options)) {
+            String directoryOption = "--directory=" + restored.getDirectory();
+            control.runCommandLine(List.of(
+                    "backup",
+                    "restore",
+                    repository,
+                    directoryOption,
+                    "--progress-directory=" + restored.getDirectory()));
+            control.runCommandLine(List.of("export", file.toString(), directoryOption));
+        }
+    }
+
+    private void runNodeChurn() throws IOException, InterruptedException {
+        for (int round = 0; round < NODE_FAULTS_PER_EPISODE; round++) {
+            List<Fault> faults = List.of(createNodeFault(chooseElement(OVERLAPPING_ACTIONS)));
+            control.injectFaults(faults);
+            sleepBetween(100, 3500);
+            control.healFaults(faults);
+            sleepBetween(0, 5000);
+        }
+    }
+
+    private void runLaggard() throws IOException, InterruptedException {
+        FaultTarget target = createNodeFault(FaultAction.KILL).target();
+        holdFaults(List.of(
+                random.nextBoolean()
+                        ? new Fault(FaultAction.SLOW_DISK, target, List.of(), 0, random.nextInt(200, 2000), null)
+                        : new Fault(
+                                FaultAction.BANDWIDTH_LIMIT, target, List.of(), 0, null, random.nextInt(64, 1024))));
+        holdFaults(List.of(createNodeFault(chooseElement(OUTAGE_ACTIONS))));
+    }
+
+    private Fault createNodeFault(FaultAction action) throws IOException {
+        return Fault.of(action, "node:" + formatName(chooseNode()));
     }
 
     private void rebalanceAndRemoveNode() throws IOException, InterruptedException {

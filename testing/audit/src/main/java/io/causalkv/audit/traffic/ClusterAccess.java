@@ -19,6 +19,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import javax.net.SocketFactory;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.Protocol;
+import redis.clients.jedis.exceptions.JedisConnectionException;
 
 /** Connects to a cluster. If it is secure, that means TLS on every port, the user admin, and signed tokens. */
 public final class ClusterAccess {
@@ -26,6 +29,9 @@ public final class ClusterAccess {
             new ClusterAccess(ClientCredentials.NONE, List.of(), SocketFactory.getDefault());
 
     private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Above the 5 s for which a node retries. */
+    private static final int REDIS_TIMEOUT_MILLIS = 7000;
 
     final ClientCredentials credentials;
     private final List<TokenKey> tokenKeys;
@@ -65,7 +71,29 @@ public final class ClusterAccess {
         return builder.connect();
     }
 
-    Socket openRedisSocket(Node node, int timeoutMillis) throws IOException {
+    /** Returns an authenticated connection, or throws {@link JedisConnectionException}. */
+    Connection connectRedis(Node node) {
+        Connection connection = createRedisConnection(node);
+        connection.connect();
+        if (!credentials.user().isEmpty()) {
+            connection.sendCommand(Protocol.Command.AUTH, credentials.user(), credentials.password());
+            connection.getMany(1);
+        }
+        return connection;
+    }
+
+    /** Returns a connection that opens its socket at the first command. */
+    Connection createRedisConnection(Node node) {
+        return new Connection(() -> {
+            try {
+                return openRedisSocket(node, REDIS_TIMEOUT_MILLIS);
+            } catch (IOException e) {
+                throw new JedisConnectionException(e);
+            }
+        });
+    }
+
+    private Socket openRedisSocket(Node node, int timeoutMillis) throws IOException {
         Socket socket = socketFactory.createSocket();
         try {
             socket.setTcpNoDelay(true);

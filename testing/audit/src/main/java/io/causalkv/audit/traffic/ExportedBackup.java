@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,6 +28,13 @@ final class ExportedBackup {
                             : Base64.getDecoder()
                                     .decode(item.required("value_base64").asString()));
         }
+    }
+
+    /** Returns the values as text, by key. */
+    Map<String, String> decodeValues() {
+        return valuesByKey.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> new String(entry.getValue(), StandardCharsets.UTF_8)));
     }
 
     /** Returns the result for every key of {@code dataset}, the absent ones too. */

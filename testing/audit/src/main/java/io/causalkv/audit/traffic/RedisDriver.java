@@ -4,7 +4,6 @@ import io.causalkv.audit.history.Item;
 import io.causalkv.audit.history.Operation;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.security.ClientCredentials;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,9 +22,6 @@ import redis.clients.jedis.exceptions.JedisDataException;
 
 /** Uses one Jedis connection. It must not be used after a disconnection. */
 final class RedisDriver implements Driver {
-    /** Above the 5 s for which a node retries. */
-    private static final int TIMEOUT_MILLIS = 7000;
-
     private final Dataset dataset;
     private final Connection connection;
     private final SessionMode mode;
@@ -47,13 +43,7 @@ final class RedisDriver implements Driver {
         this.dataset = dataset;
         token = emptyToken;
         pendingLogin = access.credentials.user().isEmpty() ? null : access.credentials;
-        connection = new Connection(() -> {
-            try {
-                return access.openRedisSocket(node, TIMEOUT_MILLIS);
-            } catch (IOException e) {
-                throw new JedisConnectionException(e);
-            }
-        });
+        connection = access.createRedisConnection(node);
     }
 
     @Override

@@ -38,9 +38,7 @@ final class SiteConnection implements AutoCloseable {
     /** Runs one command, unless the site has no node in {@code map}. */
     void runStep(ClusterMap map) {
         if (driver == null) {
-            List<Node> nodes = map.getNodes().stream()
-                    .filter(node -> map.getSiteOf(node.id()).name().equals(site))
-                    .toList();
+            List<Node> nodes = Traffic.listNodes(map, site);
             if (nodes.isEmpty()) {
                 return;
             }

@@ -3,8 +3,10 @@ package io.causalkv.audit.traffic;
 import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.audit.history.HistoryFile;
 import io.causalkv.audit.history.Operation;
+import io.causalkv.audit.transaction.TransactionTraffic;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,16 +18,20 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.exceptions.JedisConnectionException;
 
 /** Runs all sessions, each on a virtual thread, until it is closed. */
 public final class Traffic implements Closeable {
     private static final int MAX_THINK_MILLIS = 20;
+    private static final int MAX_TRANSACTION_THINK_MILLIS = 50;
     private static final int KEYS_PER_SWEEP_READ = 256;
     private static final int SWEEP_SESSION = Cohort.SESSION_COUNT + Cohort.SITE_CONNECTION_COUNT;
     private static final int BACKUP_SESSION = SWEEP_SESSION + 1;
@@ -36,10 +42,17 @@ public final class Traffic implements Closeable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<CompletableFuture<Void>> sessions = new ArrayList<>();
     private final ClusterAccess access;
+    private final TransactionTraffic transactions;
     private volatile ClusterMap map;
     private volatile boolean closed;
 
-    public Traffic(ClusterMap map, ClusterAccess access, Path historyDirectory, int cohortCount, long seed)
+    public Traffic(
+            ClusterMap map,
+            ClusterAccess access,
+            Path historyDirectory,
+            int cohortCount,
+            int transactionSessionCount,
+            long seed)
             throws IOException {
         this.map = map;
         this.access = access;
@@ -57,6 +70,10 @@ public final class Traffic implements Closeable {
                 startSiteConnection(cohort, index, sites.get(dataset.cohort() % sites.size()), random.split());
             }
             startPopularKeySessions(cohort, sites.get(dataset.cohort() % sites.size()), random.split());
+        }
+        transactions = new TransactionTraffic(clients, this::connectRedis, transactionSessionCount, historyDirectory);
+        for (int index = 0; index < transactionSessionCount; index++) {
+            startTransactionSession(transactions.new Workload(index, random.split()), random.split());
         }
     }
 
@@ -83,6 +100,18 @@ public final class Traffic implements Closeable {
                 .forEach(CompletableFuture::join);
     }
 
+    /** Runs transactions on all their partitions, and returns those on which they keep failing. */
+    public List<Integer> sweepTransactions(String site) {
+        List<CompletableFuture<Boolean>> results = IntStream.range(0, TransactionTraffic.PARTITION_COUNT)
+                .mapToObj(partition ->
+                        CompletableFuture.supplyAsync(() -> transactions.sweepPartition(site, partition), executor))
+                .toList();
+        return IntStream.range(0, results.size())
+                .filter(partition -> !results.get(partition).join())
+                .boxed()
+                .toList();
+    }
+
     /** Records the result of an {@code export} that began at {@code startMicros} as a snapshot in each cohort. */
     public void recordBackup(Path exportFile, long startMicros) throws IOException {
         long endMicros = HistoryClock.readMicros();
@@ -99,6 +128,7 @@ public final class Traffic implements Closeable {
                     0,
                     null));
         }
+        transactions.recordBackup(backup.decodeValues(), startMicros);
     }
 
     @Override
@@ -109,6 +139,7 @@ public final class Traffic implements Closeable {
         for (Cohort cohort : cohorts) {
             cohort.history.close();
         }
+        transactions.close();
         sessions.forEach(CompletableFuture::join);
     }
 
@@ -179,6 +210,30 @@ public final class Traffic implements Closeable {
                     }
                 },
                 executor));
+    }
+
+    private void startTransactionSession(TransactionTraffic.Workload workload, RandomGenerator random) {
+        sessions.add(CompletableFuture.runAsync(
+                () -> {
+                    try (workload) {
+                        repeatUntilClosed(workload::runStep, MAX_TRANSACTION_THINK_MILLIS, random);
+                    }
+                },
+                executor));
+    }
+
+    private Connection connectRedis(String site) {
+        List<Node> nodes = listNodes(map, site);
+        if (nodes.isEmpty()) {
+            throw new JedisConnectionException("site " + site + " has no node");
+        }
+        return access.connectRedis(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())));
+    }
+
+    static List<Node> listNodes(ClusterMap map, String site) {
+        return map.getNodes().stream()
+                .filter(node -> map.getSiteOf(node.id()).name().equals(site))
+                .toList();
     }
 
     private void repeatUntilClosed(Runnable step, int maxThinkMillis, RandomGenerator random) {

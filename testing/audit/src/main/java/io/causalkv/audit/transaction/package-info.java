@@ -1,0 +1,5 @@
+/** Records and checks transactions. */
+@NullMarked
+package io.causalkv.audit.transaction;
+
+import org.jspecify.annotations.NullMarked;
