@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.exceptions.JedisConnectionException;
@@ -15,11 +16,14 @@ import redis.clients.jedis.exceptions.JedisDataException;
 
 /** A Redis connection that uses {@code SESSION RUN} or the site's session. Only the latter can watch. */
 final class RedisPartitionClient implements PartitionClient {
+    private static final int TRANSACTIONS_PER_SCRIPT = 3;
+
     private final Function<String, Connection> connector;
     private final boolean usesToken;
     private String site;
     private String token = "";
     private boolean isWatching;
+    private long transactionCount;
     private @Nullable Connection connection;
 
     RedisPartitionClient(Function<String, Connection> connector, String site, boolean usesToken) {
@@ -49,6 +53,9 @@ final class RedisPartitionClient implements PartitionClient {
         }
         if (!isWatching && actions.size() == 1 && actions.getFirst().type() == Action.Type.ADD) {
             return List.of(decodeValue(runCommands(commands)));
+        }
+        if (!isWatching && ++transactionCount % TRANSACTIONS_PER_SCRIPT == 0) {
+            return decodeValues(runCommands(List.of(List.of("EVAL", formatScript(commands), 1, key))));
         }
         isWatching = false;
         commands.addFirst(List.of("MULTI"));
@@ -173,6 +180,15 @@ final class RedisPartitionClient implements PartitionClient {
 
     private static List<?> castToList(@Nullable Object reply) {
         return (List<?>) Objects.requireNonNull(reply);
+    }
+
+    /** Returns a Lua script that replies as EXEC would. */
+    private static String formatScript(List<List<Object>> commands) {
+        return commands.stream()
+                .map(command -> command.stream()
+                        .map(Object::toString)
+                        .collect(Collectors.joining("','", "redis.call('", "')")))
+                .collect(Collectors.joining(",", "return {", "}"));
     }
 
     private static String formatKey(int partition) {
