@@ -319,6 +319,7 @@ every key from every site. It fails on a partial batch, an early or undone expir
 | `STALE_READ` | a write in the reader's causal past supersedes the result, by causal order or by version | |
 | `FALSE_NOT_FOUND` | a key is absent, and no delete can supersede the puts in the reader's causal past | |
 | `VERSION_ORDER` | a write has a lower version than one in its causal past | |
+| `NOT_LINEARIZABLE` | the transactions, reads and backups of a partition fit no serial order: a lost or repeated effect, a partial batch, or a second winner | |
 | `WEAK_ACKNOWLEDGMENT` | a write is acknowledged with one replica up, or two replicas share a failure group | |
 | `PERMANENT_ERROR` | a valid request or token gets a permanent error | |
 | `UNEXPECTED_EXIT` | a node exits without a fault that stops it; its heap is 256 MiB | |

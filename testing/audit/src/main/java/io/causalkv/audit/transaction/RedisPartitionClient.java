@@ -185,9 +185,8 @@ final class RedisPartitionClient implements PartitionClient {
     /** Returns a Lua script that replies as EXEC would. */
     private static String formatScript(List<List<Object>> commands) {
         return commands.stream()
-                .map(command -> command.stream()
-                        .map(Object::toString)
-                        .collect(Collectors.joining("','", "redis.call('", "')")))
+                .map(command ->
+                        command.stream().map(Object::toString).collect(Collectors.joining("','", "redis.call('", "')")))
                 .collect(Collectors.joining(",", "return {", "}"));
     }
 
