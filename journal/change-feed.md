@@ -35,6 +35,9 @@ About 4,950 seeds with consumers found no gap. Seventeen failed on a refusal or 
 passed it while a restart gap kept the second unsettled. The next replica had stored the row at the first position, and did not list it. The wrong guess was that a row has the same position at every replica.
 Only a newer version now supersedes an entry. The oracle asks for a write only at its last entry's position, so it needs that failover to see this.
 
+After that fix, 500 more seeds had no gap, one refused transaction, and one false `LOST_WRITE` (`DEAD_NODES` seed 40998). There, a node was paused and replaced, and logged a write from before its pause
+when it resumed. `PurgeChecker` does not skip nodes that have left the shard; the seed passes if it does. The checker is unchanged.
+
 | bug that was put in, to test the oracle | failures in 100 seeds |
 | --- | --- |
 | a hint is used at another replica | 49 |
