@@ -33,7 +33,8 @@ The last two ran on a busy host, and most of them on tmpfs. No run had a violati
 | `ChangeListBuilder` computes each dot once, in a hash table | none: the scan still took 5% of a survivor's loop |
 | and merges two sorted lists instead | not measured alone |
 
-The rows with waiting have one run each. Waiting does not shorten the overload: it turns refusals into latency, and the backlog takes a further second or two to drain.
+The rows with waiting have one run each. With all changes, three full runs had no avoidable refusal, against 64,000 to 169,000 for 0.3.0.
+Waiting does not shorten the overload: it turns refusals into latency. The worst second's p99 was 2.9 to 3.6 s against 1.4 to 3.0 s, and the backlog takes about a second longer to drain.
 
 The wait is tied to a return because a lasting overload needs short queues ([client-overload.md](client-overload.md)). In a large cluster some node has usually just returned, so a queue that has
 overflowed for 5 s ends it.
@@ -107,3 +108,12 @@ every stream; the backup is complete when the first is inside the second (`CutCh
 
 **Anti-entropy** compares digests of about 1 MiB of rows that all replicas have settled every 2 to 16 s, repairs differences and counts
 them (`AntiEntropy`). The protocol does not rely on it.
+
+## Remaining bottlenecks
+
+| missed target | bottleneck |
+| --- | --- |
+| 400,000 ops/s, steady seconds: 86 to 93% | While healthy, 5 to 25% of the writes miss, probably because twelve nodes sync two files each on one disk. In the outage the nearest survivor of three sites serves over 100,000 ops/s on one loop. The heal's backlog lasts until its eighth second |
+| 48,000 ops/s, steady seconds: 99.5 to 99.6% | About half of the misses are local reads and half writes. A write misses if a log batch outlasts a poll; see [batch-counter.md](batch-counter.md#a-batch-that-misses-its-poll) |
+| 48,000 ops/s, whole run | The budget counts a node as live from its heal. It listens after 1.5 s, joins after 3 s and has its rows after 4.5 s (five sites) |
+| efficiency: 1.03 and 0.91 times that of 0.3.0 at the two rates, by the medians | At 48,000 ops/s the loops take 60% of the CPU time, with a flat profile of which a third is sockets and sleeping. The log's threads take 20%, and the optimizing compiler 13% even without a restart |
