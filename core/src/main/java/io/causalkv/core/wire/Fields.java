@@ -106,8 +106,14 @@ public final class Fields {
     }
 
     public static long readVarLong(ByteBuf input) {
-        long value = 0;
-        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+        byte first = input.readByte();
+        return first >= 0 ? first : readLongerVarLong(input, first & 0x7F);
+    }
+
+    /** A method of its own, so that the compiler does not copy this loop into every decoder. */
+    private static long readLongerVarLong(ByteBuf input, long firstGroup) {
+        long value = firstGroup;
+        for (int shift = 7; shift < Long.SIZE; shift += 7) {
             byte next = input.readByte();
             value |= (long) (next & 0x7F) << shift;
             if (next >= 0) {

@@ -60,7 +60,9 @@ final class RequestQueue {
     /** Returns the keys of the gets among the next {@code requestCount} requests, and consumes nothing. */
     List<Key> peekGetKeys(int requestCount) {
         var keys = new ArrayList<Key>(requestCount);
-        ByteBuf bytes = input.peekInput().duplicate();
+        // A duplicate would be a further class of buffer, for which the decoders' calls could not be inlined.
+        ByteBuf bytes = input.peekInput();
+        int startIndex = bytes.readerIndex();
         try {
             for (int count = 0; count < requestCount && Frames.hasFrame(bytes, Limits.MAX_FRAME_BYTES); count++) {
                 int frameEnd = bytes.readInt() + bytes.readerIndex();
@@ -72,6 +74,8 @@ final class RequestQueue {
             }
         } catch (InvalidInputException | IndexOutOfBoundsException e) {
             // readRequest reports the malformed request in its turn.
+        } finally {
+            bytes.readerIndex(startIndex);
         }
         return keys;
     }
