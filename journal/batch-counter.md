@@ -24,6 +24,23 @@ missed too. CPU is in thousandths of a core for each node. Each run has one figu
 
 The latency is near the bound. **No CPU time is saved.** A higher rate was not measured.
 
+## A batch that misses its poll
+
+A write has at most eight polls' worth of waits if both batches end within a poll, which just fits its budget. The remaining misses are batches that do not: each then waited for a whole further poll.
+The log's thread now wakes the loop for such a batch. Both variants alternated every 3 s in one healthy cluster at 48,000 ops/s, which has 6,700 writes a second. Figures are medians of the seconds.
+
+| disk | writes that miss, a second: waiting; woken | cores of the 12 loops |
+| --- | --- | --- |
+| a delay of 1.2 to 3 ms added to each batch on tmpfs | 650; **130** | 1.53; 1.62 |
+| the virtual disk, on which under a tenth of the batches were late | 100; 200, with means of 164; 172 | 1.52; 1.52 |
+
+The change was first dropped for the second row, where other stalls cause the misses. The runs in docs/performance.md precede it.
+
+## Where the CPU time of a batch goes
+
+The log's thread takes 140 µs for a batch and sleeps 6.4 times, for the data and the flush of each file. That is a fifth of a node at 4,000 ops/s. Parallel writes (rule M) remove neither write, so they were
+not built: by the table below they save at most 8% of a node. A direct write of the counter was left out too, because the state directory may be on a file system that refuses it.
+
 ## Other ways to submit the writes
 
 Twelve C processes polled every 1.7 ms, and wrote 8 KiB and then 4 KiB at every second poll, on ext4 and Linux 7.3. The figures are a process's CPU time for each batch, without

@@ -32,6 +32,7 @@ The last two ran on a busy host, and most of them on tmpfs. No run had a violati
 | operations past half of their timeout bypass the queue | the same: 2 |
 | `ChangeListBuilder` computes each dot once, in a hash table | none: the scan still took 5% of a survivor's loop |
 | and merges two sorted lists instead | not measured alone |
+| keys are prefetched from the connection's own buffer; short integers are decoded without a loop | 1% of the loop, within the noise. The full runs precede it |
 
 The rows with waiting have one run each. With all changes, three full runs had no avoidable refusal, against 64,000 to 169,000 for 0.3.0.
 Waiting does not shorten the overload: it turns refusals into latency. The worst second's p99 was 2.9 to 3.6 s against 1.4 to 3.0 s, and the backlog takes about a second longer to drain.

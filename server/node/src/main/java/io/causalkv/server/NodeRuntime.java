@@ -164,6 +164,12 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         log.collectBatch();
     }
 
+    /** A write waits for the logs of two nodes. A further poll at each would make it miss its latency budget. */
+    @Override
+    public boolean awaitsOverdueTask() {
+        return TimeUnit.MICROSECONDS.toNanos(log.getPendingMicros()) > batching.getPollIntervalNanos() / 2;
+    }
+
     void handleRequest(Request request, Consumer<Reply> onReply) {
         if (loop.hasFailed()) {
             return;

@@ -35,6 +35,38 @@ class NodeLoopTest {
     }
 
     @Test
+    void endsItsSleepForAnOverdueTask() throws InterruptedException {
+        var loop = new NodeLoop("loop", LocalIoHandler.newFactory());
+        var sleeps = new Semaphore(0);
+        var taskRuns = new Semaphore(0);
+        var taskHasRun = new AtomicBoolean();
+        loop.execute(() -> {
+            loop.setPollInterval(HOUR_NANOS);
+            loop.setStage(new NodeLoop.Stage() {
+                @Override
+                public long runStage(long startNanos) {
+                    return taskHasRun.get() ? 0 : startNanos + HOUR_NANOS;
+                }
+
+                @Override
+                public boolean awaitsOverdueTask() {
+                    sleeps.release();
+                    return true;
+                }
+            });
+        });
+        sleeps.acquire();
+
+        loop.createGuardedExecutor().execute(() -> {
+            taskHasRun.set(true);
+            taskRuns.release();
+        });
+
+        assertThat(taskRuns.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+        loop.stopLoop();
+    }
+
+    @Test
     void runsTheStageBetweenSlowTasks() throws Exception {
         var loop = new NodeLoop("loop", LocalIoHandler.newFactory());
         var taskCount = new AtomicInteger();
