@@ -45,7 +45,7 @@ In the run below, the increments stayed at 2.1 to 2.9 MB in the outage, and the 
 Ingestion is outside the streams, which needs five rules. A hold stops all purges, since a tombstone may arrive before its value. Anti-entropy pauses. The settled bounds are raised, or a wiped replica would copy nothing.
 A node whose replicas change starts again, since a copy from a peer that has not finished drops rows. Backups of the new cluster start new scans. No simulation covers these; `RepositoryBackupTest` wipes a node during and after a restore.
 
-A restart also makes a node start again, because its progress is in memory. At 7 TB that can cost ten hours.
+A restart also makes a node start again, because its progress is in memory. At 7 TB that can cost 10 to 19 hours.
 
 Reading the old restore found a bug: it gave the expired fields of a hash new versions, and so brought them back.
 
@@ -68,7 +68,7 @@ A backup into a local directory uses the same exports, and converts them to the 
 
 ## Evidence
 
-Simulator seeds from 1,000,000,000 take backups continuously, and check each as one multi-get of all keys. Of 2,000 seeds, none had an inconsistent backup, apart from keys whose loss an operator had accepted.
+Simulator seeds from 1,000,000,000 take backups continuously, and check each as one multi-get of all keys. Of 2,660 seeds, none had an inconsistent backup, apart from keys whose loss an operator had accepted.
 Each of six removed rules fails `BackupCutTest`: the lagging streams, their condition, the check of dots, the check of the horizon, the unsettled writes and the hold.
 
 The main job at 3,000 ops/s on 12 node processes with TLS, with a backup every 10 s: all 19 succeeded, in 6 to 11 s, and in 20 s at the start of the outage of two groups. The five in that outage named the five down nodes. The
@@ -76,5 +76,16 @@ last had the same export as the cluster, and the history had no violation.
 
 By hand on node processes: a full directory, a full and a missing bucket, a killed command, two commands at once, a split and move, a pause and a stalled disk of the source, and a killed restore that was continued through the restart of a site.
 
-The machine's load average was 60 to 140 during all measurements, so the times in [the manual](../docs/performance.md#backups) are upper bounds.
-The CPU times of full backups to a directory exclude 9 to 12 s of compaction that the import had left. Of a scan's CPU time at 1.84 GB, the cursor took 3 s/GB and the event loop 1.4. Of a restore's, half verifies the files before their ingestion.
+The machine's load average was 35 to 140 during all measurements, so the times in [the manual](../docs/performance.md#backups) are upper bounds.
+Its CPU times at 1.84 GB include 4 to 7 s of compaction that the import had left.
+
+The runs below preceded the dictionaries and the 8 KiB blocks of range files, which cut the stored bytes by a fifth. A restore has since taken 6.5 instead of 3.6 CPU s/GB, in one run each under different loads.
+Both miss the target of 3. The store's threads that verify each file take 68 to 77% of that. The CPU times of the full `file://` backups at 1.84 GB exclude 9 to 12 s of compaction.
+
+| `causalkv backup …` with a `file://` repository | 0.18 GB | 1.84 GB | 1.84 GB, SeaweedFS on the same cores |
+| --- | --- | --- | --- |
+| `create --full`: bytes stored per byte | 0.35 | 0.36 | 0.36 |
+| seconds; CPU seconds of all nodes | 6; 3.3 | 22 to 25; 23 to 25 | 36 to 41; 27 to 31 |
+| `create` after 1% of the keys have changed: share of the full size | 0.99% | 0.99% | 0.99% |
+| `create` after 2,000 keys have changed: seconds; CPU seconds; MB read | 4.9; 1.4; 21 | 4.4; 1.4; 14 | 6.5; 1.0; 15 |
+| `restore`: seconds; a node's CPU seconds; bytes that it writes per byte | 3.4; 1.4; 0.36 | 9.7; 6.6; 0.40 | 14; 9.6; 0.39 |
