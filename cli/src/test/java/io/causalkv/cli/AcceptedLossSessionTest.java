@@ -21,10 +21,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The sessions of every interface, after an operator has accepted the loss of a write on node processes. */
+@Tag("process")
 class AcceptedLossSessionTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

@@ -24,10 +24,12 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster from {@code cluster configure}, all of whose nodes start without their data directories. */
+@Tag("process")
 class MissingVolumesTest {
     private static final List<String> SITES = List.of("site1", "site2", "site3");
     private static final Duration TIMEOUT = Duration.ofMinutes(1);

@@ -27,11 +27,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** The replacement of nodes, on node processes. */
+@Tag("process")
 class NodeReplacementTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final int KEY_COUNT = 40;

@@ -21,11 +21,13 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member is removed as dead. Then all members of its shard lose their disks, and the removed node starts again. */
+@Tag("process")
 class RemovedNodeMergeTest {
     private static final Key KEPT_KEY = Key.of("orders", "a", "alice", "kept");
     private static final Key DELETED_KEY = Key.of("orders", "a", "alice", "deleted");

@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("process")
 class RepositoryCommandsTest {
     private static final String TOPOLOGY = """
             sites: {a: {region: eu}, b: {region: eu}, c: {region: eu}}

@@ -34,11 +34,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** The guarantees of {@code get}, {@code put} and {@code scan}, against node processes. */
+@Tag("process")
 class SessionCommandsTest {
     private static LocalCluster cluster;
     private static CausalKvClient client;

@@ -16,10 +16,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster whose nodes keep their state directories in their data directories, as containers do. */
+@Tag("process")
 class SingleVolumeTest {
     private static final List<String> SITES = List.of("site1", "site2", "site3");
     private static final Duration TIMEOUT = Duration.ofMinutes(1);

@@ -15,11 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** The commands {@code placement} and {@code topology}, the latter against node processes. */
+@Tag("process")
 class TopologyCommandsTest {
     @Test
     void reportsEveryPairOfGroups() {

@@ -44,10 +44,12 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Runs short workloads against three node processes. */
+@Tag("process")
 @Timeout(600)
 final class BenchRunTest {
     private static final String WORKLOAD = """

@@ -17,9 +17,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("process")
 class ExpiringItemsTest {
     private static final String TOPOLOGY = "sites: {a: , b: , c: }";
     private static final Key PERMANENT_KEY = Key.of("carts", "permanent");

@@ -36,9 +36,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("process")
 class RepositoryBackupTest {
     private static final String TOPOLOGY = """
             sites: {a: {}, b: {}, c: {}, d: {}}

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The nodes report support for the next level without having it, so a map of that level stops them. */
+@Tag("process")
 @Execution(ExecutionMode.CONCURRENT)
 class FeatureLevelTest {
     private static final int NEXT_LEVEL = FeatureLevels.SUPPORTED.max() + 1;

@@ -24,12 +24,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The control plane knows which node it talks to, which nodes are dead, and which ids have been used. */
+@Tag("process")
 @Execution(ExecutionMode.CONCURRENT)
 class NodeIdentityTest {
     @Test

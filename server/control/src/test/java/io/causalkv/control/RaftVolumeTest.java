@@ -11,10 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Imitates the two effects of a full volume on a voter. */
+@Tag("process")
 class RaftVolumeTest {
     private static final int MAX_LOG_INDEX = 100;
 

@@ -15,12 +15,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Crashes all nodes while the log of a voter ends with a joint configuration. */
+@Tag("process")
 @Execution(ExecutionMode.CONCURRENT)
 class VoterChangeCrashTest {
     private static final int NEW_NODE_ID = 3;

@@ -14,11 +14,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
+@Tag("process")
 @Execution(ExecutionMode.CONCURRENT)
 class VoterRepairTest {
     private static final List<Integer> NODE_IDS = List.of(0, 1, 2);

@@ -34,9 +34,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("process")
 class ActivityTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final ClusterMap LARGE_MAP =

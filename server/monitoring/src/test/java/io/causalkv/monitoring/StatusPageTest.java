@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -19,6 +20,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
 
 /** Runs the page in headless Chromium, if {@code chromium} and {@code chromedriver} are on the PATH. */
+@Tag("process")
 class StatusPageTest {
     @Test
     void followsAnOutageWithoutAReload(@TempDir Path directory) throws Exception {

@@ -19,10 +19,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An exception in the protocol stops a node, so no request that can be decoded may cause one. */
+@Tag("process")
 class AdversarialRequestTest {
     private static final int BATCH_COUNT = 10;
     private static final int BATCH_SIZE = 1000;

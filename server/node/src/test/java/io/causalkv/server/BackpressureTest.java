@@ -23,10 +23,12 @@ import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Clients that stop reading, or send more than the node has memory for. */
+@Tag("process")
 class BackpressureTest {
     private static final long CLIENT_BUFFER_BYTES = 24L << 20;
     private static final int MAX_REQUESTS_IN_FLIGHT = 64;

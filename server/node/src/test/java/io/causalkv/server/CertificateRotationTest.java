@@ -22,10 +22,12 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes of the authorities, the certificate and its key while nodes run. */
+@Tag("process")
 class CertificateRotationTest {
     private static final Duration LIFETIME = Duration.ofDays(1);
     private static final String RELOAD_FAILED = "security_reload_failed{files=\"certificates\"}";

@@ -21,9 +21,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("process")
 class EmulationTest {
     private static final Duration MIN_ROUND_TRIP = Duration.ofMillis(TestCluster.ROUND_TRIP_MILLIS - 1);
 

@@ -37,6 +37,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys and certificates that other tools have made. Bouncy Castle writes RSA keys as PKCS #1, and EC keys as SEC 1. */
+@Tag("process")
 class ExternalCertificateTest {
     private static final String RELOAD_FAILED = "security_reload_failed{files=\"certificates\"}";
     private static final String HOST = "127.0.0.1";

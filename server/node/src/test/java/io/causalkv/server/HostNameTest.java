@@ -8,9 +8,11 @@ import io.causalkv.core.Key;
 import io.causalkv.server.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("process")
 class HostNameTest {
     @Test
     void connectsPeersClientsAndAdministratorsToTheSecondAddressOfAName(@TempDir Path directory) throws Exception {

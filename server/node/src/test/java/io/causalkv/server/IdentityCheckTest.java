@@ -7,9 +7,11 @@ import io.causalkv.storage.io.StorageConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("process")
 class IdentityCheckTest {
     @Test
     void refusesToStartANodeThatRunsAtItsAddress(@TempDir Path directory) throws Exception {

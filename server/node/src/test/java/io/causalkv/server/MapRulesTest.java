@@ -29,10 +29,12 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** How a node serves its map, and what it refuses because of its map's keyspaces and resets, or of a peer's feature levels. */
+@Tag("process")
 class MapRulesTest {
     private static final int RESET_EPOCH = 8192;
     /** The frame's length and the type precede the two feature levels of a hello. */

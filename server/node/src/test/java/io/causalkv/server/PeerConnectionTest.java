@@ -27,10 +27,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Node 0 against a peer that the test plays. */
+@Tag("process")
 class PeerConnectionTest {
     private static final Reply ACKNOWLEDGMENT = new Reply.Done(0, Context.EMPTY);
 

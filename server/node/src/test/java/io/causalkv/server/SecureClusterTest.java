@@ -45,10 +45,12 @@ import javax.net.ssl.SSLSocket;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The native port, which serves both clients and peers, with security on. */
+@Tag("process")
 class SecureClusterTest {
     private static final Key CART = Key.of("carts", "alice");
     private static final Key LISTING = Key.of("listings", "lamp");

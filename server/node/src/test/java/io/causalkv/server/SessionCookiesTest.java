@@ -22,10 +22,12 @@ import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The JDK's cookie store is the browser of a web application at two sites. */
+@Tag("process")
 class SessionCookiesTest {
     private static final URI SHOP = URI.create("https://shop.test/cart");
 

@@ -27,12 +27,14 @@ import org.apache.catalina.startup.Tomcat;
 import org.apache.tomcat.util.descriptor.web.ErrorPage;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The filter in Tomcat. The query of a request selects how its handler ends the response. */
+@Tag("process")
 class SessionFilterTest {
     private static final AtomicReference<String> LAST_TOKEN = new AtomicReference<>();
 

@@ -7,12 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** SESSION TIME and SESSION RUN AT. A call with an earlier time stands for one that a proxy has delayed. */
+@Tag("process")
 class CallTimeTest {
     @RegisterExtension
     static final SharedCluster CLUSTER = new SharedCluster();

@@ -17,9 +17,11 @@ import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Who may use the connections of a secured node. */
+@Tag("process")
 class ConnectionQuotaTest {
     private static final int MAX_CONNECTIONS = 8;
     private static final Duration TIMEOUT = Duration.ofMinutes(1);

@@ -7,10 +7,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A write without a reply is concurrent with all later ones, so it may take effect after them. */
+@Tag("process")
 class DelayedWriteTest {
     @RegisterExtension
     static final SharedCluster CLUSTER = new SharedCluster();

@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Reads a hash of two pages at a site that is 200 ms from its replicas, so that writes commit between the pages. */
+@Tag("process")
 class DistantHashTest {
     private static final int READ_COUNT = 3;
 

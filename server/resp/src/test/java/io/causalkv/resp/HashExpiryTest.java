@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Limits;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The expiry of a whole hash, against node processes. */
+@Tag("process")
 class HashExpiryTest {
     @RegisterExtension
     static final SharedCluster CLUSTER = new SharedCluster();

@@ -11,10 +11,12 @@ import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that a paused node receives after an import has begun, and before the import reaches their keys. */
+@Tag("process")
 class ImportDuringPauseTest {
     private static final Key STRING_KEY = RedisKeys.toStringKey("string".getBytes(StandardCharsets.UTF_8));
     private static final Key FIELD_KEY =

@@ -15,9 +15,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Writes at a node whose process is stopped for exact and short periods, and at the other node of its site. */
+@Tag("process")
 class PausedNodeWriteTest {
     private static final int CLIENT_COUNT = 20;
     private static final int LARGE_WRITE_COUNT = 20;

@@ -17,12 +17,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of commands that wait, at a site where each write takes at least 60 ms. */
+@Tag("process")
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PipelineOrderTest {
     /** So many consecutive writes take longer than {@link ClientPresence#MAX_AGE_NANOS}. */

@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("process")
 class ReadLeaseImportTest {
     @Test
     void omitsTheLostPastBoundFromAnImportedSession() throws Exception {

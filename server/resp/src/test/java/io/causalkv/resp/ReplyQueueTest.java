@@ -17,11 +17,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each command of a connection's input gets one reply, with the test as the connection. */
+@Tag("process")
 class ReplyQueueTest implements ReplyQueue.Owner {
     private static final RespValue.ErrorReply OVERLOADED = RespErrors.createError(ErrorCode.OVERLOADED, "no memory");
 

@@ -25,9 +25,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Clients that ask for more than a node with a small heap and few file descriptors has. */
+@Tag("process")
 class RespAdmissionTest {
     private static final int HEAP_BYTES = 128 << 20;
     private static final int DESCRIPTOR_LIMIT = 2048;

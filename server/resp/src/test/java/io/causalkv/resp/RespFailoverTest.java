@@ -8,8 +8,10 @@ import io.causalkv.cluster.LocalCluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("process")
 class RespFailoverTest {
     @Test
     void answersACommandThatWaitsForItsTimeoutWhileTheNodeStops() throws IOException {

@@ -15,10 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A site that has rebooted beside a dead node is serving, but refuses writes without a token. */
+@Tag("process")
 class SiteReadinessTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

@@ -7,8 +7,10 @@ import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.server.config.ServerLimits;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("process")
 class StallDuringPauseTest {
     @Test
     void excludesAPauseOfTheNodeFromTheStallTimeout() throws Exception {

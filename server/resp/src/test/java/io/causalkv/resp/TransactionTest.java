@@ -18,12 +18,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Atomic hash writes and MULTI, against node processes. Two spaces in a command are an empty argument. */
+@Tag("process")
 class TransactionTest {
     @RegisterExtension
     static final SharedCluster CLUSTER = new SharedCluster();

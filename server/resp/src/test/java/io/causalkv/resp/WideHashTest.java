@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.cluster.LocalCluster;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A hash whose key, if counted for each field, exceeds the limit of a range. */
+@Tag("process")
 class WideHashTest {
     private static final String KEY = "k".repeat(1000);
     private static final int FIELD_COUNT = 64_000;

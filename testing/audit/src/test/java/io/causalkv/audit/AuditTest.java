@@ -25,10 +25,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A short audit of a small cluster. The rules with a time limit are left to {@code bin/audit}. */
+@Tag("process")
 class AuditTest {
     @Test
     void findsNoSafetyViolationUntilTheRecordIsCorrupted(@TempDir Path directory) throws Exception {
