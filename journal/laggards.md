@@ -81,7 +81,8 @@ Seeds 0 to 599 of `SLOW_NODES` had 15 failures. A change of timing moves failure
 A slow log slowed all periodic work: a tick took two batches and a status three ticks, so a rebooted peer waited up to 5.4 s for the echo of its incarnation.
 That caused the 70 avoidable refusals of one run of `bin/bench-routine-failures`, 7 s after the first heal. A slow node now also sends a status with each batch.
 In `LaggardTest`, a write that starts 0.7 s after the reboot takes 2.8 to 4.1 s; before, two of six were refused.
-The next run of the benchmark had no avoidable refusal, at a load of about 110 on 32 cores.
+The next two runs of the benchmark had 0 and 35 avoidable refusals. The 35 were writes that the rebooted peer refused 3.4 s after its start, while the laggard was still logging its catch-up from that peer.
+Not tried: keeping that refusal imminent until the laggard's first acknowledgment.
 
 ## Wrong guesses
 
