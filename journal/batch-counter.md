@@ -36,6 +36,14 @@ The log's thread now wakes the loop for such a batch. Both variants alternated e
 
 The change was first dropped for the second row, where other stalls cause the misses. The runs in docs/performance.md precede it.
 
+At 400,000 ops/s with no fault, on an otherwise idle 32-core machine (18 s, 30% of the keys), three alternating pairs of runs gave these figures. The hypervisor withheld much more CPU time from the first
+two runs without the change, so the third pair is the fairest.
+
+| | writes that miss, % | inside the budget, % | operations per CPU second |
+| --- | --- | --- | --- |
+| waiting | 35.5, 23.3, 10.1 | 91.7, 95.5, 97.5 | 54,700, 58,400, 63,000 |
+| woken | 7.2, 3.2, 3.3 | 98.2, 99.1, 99.0 | 59,700, 67,400, 67,100 |
+
 ## Where the CPU time of a batch goes
 
 The log's thread takes 140 µs for a batch and sleeps 6.4 times, for the data and the flush of each file. That is a fifth of a node at 4,000 ops/s. Parallel writes (rule M) remove neither write, so they were

@@ -114,7 +114,7 @@ them (`AntiEntropy`). The protocol does not rely on it.
 
 | missed target | bottleneck |
 | --- | --- |
-| 400,000 ops/s, steady seconds: 86 to 93% | While healthy, 5 to 25% of the writes miss, probably because twelve nodes sync two files each on one disk. In the outage the nearest survivor of three sites serves over 100,000 ops/s on one loop. The heal's backlog lasts until its eighth second |
+| 400,000 ops/s, steady seconds: 86 to 93% | While healthy, 5 to 25% of the writes missed, and 3 to 7% do since a late log batch wakes the loop. In the outage the nearest survivor of three sites serves over 100,000 ops/s on one loop. The heal's backlog lasts until its eighth second |
 | 48,000 ops/s, steady seconds: 99.5 to 99.6% | About half of the misses are local reads and half writes. A write misses if a log batch outlasts a poll; see [batch-counter.md](batch-counter.md#a-batch-that-misses-its-poll) |
 | 48,000 ops/s, whole run | The budget counts a node as live from its heal. It listens after 1.5 s, joins after 3 s and has its rows after 4.5 s (five sites) |
 | efficiency: 1.03 and 0.91 times that of 0.3.0 at the two rates, by the medians | At 48,000 ops/s the loops take 60% of the CPU time, with a flat profile of which a third is sockets and sleeping. The log's threads take 20%, and the optimizing compiler 13% even without a restart |
