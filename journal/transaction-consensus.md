@@ -68,3 +68,7 @@ A decision closes once a quorum knows its commit. A new leader first reaches the
 | V4 | A result that an unfinished import could overwrite is refused |
 
 A result depends on its sessions' contexts and on all that they read, except the single writes that it replaces.
+
+## Not analyzed
+
+`TRANSACTIONS` seed 77000103 at 0f257a01, 1 of 300, left a transaction indeterminate at a change of the leader, although enough replicas were up.
