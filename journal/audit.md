@@ -273,6 +273,78 @@ These changes made a check less strict.
 | an aborted attempt is no copy for the visibility check | exempts a write whose committed attempt is only at failed nodes | kept |
 | `bench` times convergence by change digests, after a warm-up dump | The time omits class loading. For rows from before the fault it covers only watermarks and a sample | kept; not comparable with the times of 0.1.0 |
 
+## Transactions, range files, backup chains and the feed
+
+**Problem.** Only the simulator and the benchmark had checked these, and both were written with them.
+
+**Design.** A general search for a linearization is exponential in the indeterminate requests, of which a run has hundreds. Each append
+to the ledger therefore reads the whole state, counts itself and adds an entry. Every reply then names its index in the serial order, and a scan
+or a backup must have exactly as many entries as its count. Receipts are repeated by new sessions at other sites. Rebuilds run at a copy rate of 1 MB/s
+over 24 MB of filler, so that the faults hit them. The filler itself is not checked.
+
+| promise | check |
+| --- | --- |
+| transactions are linearizable and atomic; `WATCH`, conditions and scripts guard them; a receipt or an indeterminate request takes effect once | the ledger |
+| one winner of a put-if-absent; a transaction sees every acknowledged plain write | claims, and a counter that plain puts raise |
+| P1 to P6 through rebuilds, moves and laggards | the earlier rules, in the scenarios `INTERRUPTED_*`, `LAGGARD` and `NODE_CHURN` |
+| a backup is a causal cut with every earlier acknowledged write, also with a node down and after a restore | `BACKUP_CHAIN` |
+| the feed has no gap and never goes back in a session; a listing has each partition once | `feed.py` |
+| a late Redis write loses to later puts and deletes | `delayed_writes.py` |
+| after an accepted loss no deleted key returns, and old sessions get `DATA_LOST` | `lost_shard.py` |
+| batches are atomic; expiry is never early or undone | `bin/audit batches` |
+
+**Sensitivity.** Nodes that ignored one receipt in eight and whose voters reported no unseen write gave 73 `NOT_LINEARIZABLE` in a run of `NODE_CHURN`. One of them was
+an increment that missed an earlier write, so that safeguard is barely exercised. In `delayed_writes.py`, plain connections through the proxy overwrote 39 of 48 later writes.
+
+### Runs
+
+All passed. They shared 32 cores with other jobs, at a load average of up to 155. Only 31007 had a quiet machine.
+No run had an avoidable refusal, but no rule judges the availability or the latency of transactions: they must only succeed within 30 s after each recovery.
+
+| seed | code | sites | scenarios | episodes | plain reads and writes | replies on the ledger's partitions | indeterminate transactions | slowest convergence |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16201 | e350fec3 | 12 | the 36 earlier ones, `--minutes 3.2 --cohorts 8`; it once had false `DATA_LOST` replies | 7 | 452,262 | | | 12.2 s |
+| 31001 | after 6197676a | 5 | churn, wipe, rollback, power loss, replacement | 5 | 98,707 | 16,997 | 254 | 9.7 s |
+| 31002 | the same | 5 | interrupted wipe, rollback and move; 3 backups | 4 | 293,656 | 14,835 | 81 | 1.0 s |
+| 31003 | the same | 5 | 17 kinds, with damaged logs and tables, missing volumes and laggards | 24 | 384,881 | 64,557 | 1,764 | 16.1 s |
+| 31005 | after 7024ca92 | 5 | power losses and rebuilds; with scripts | 3 | 56,245 | 8,418 | 156 | 7.4 s |
+| 31006 | the same | 5 | a chain of 9 backups and 3 restores, between moves, rollbacks and damaged tables | 16 | 650,292 | 30,112 | 440 | 5.4 s |
+| 31007 | f6356430 | 6 | power loss and partition of two groups, laggards | 7 | 193,517 | 7,154 | 129 | 5.3 s |
+| 31008 | 20c297ca | 5 | 9 kinds, with 3 backups and a restore; on 4 cores | 9 | 198,543 | 25,603 | 427 | 8.9 s |
+
+The new scenarios change the shuffle, so seed 16201 now needs `--scenarios` with the first 36. `bin/audit batches` passed at f6356430, with 70,650 successful calls under six faults.
+
+### Findings
+
+| finding | cause | outcome |
+| --- | --- | --- |
+| A `SETNX` or `HSETNX` without a reply brought a key back after an acknowledged `DEL`, every time, also with `SESSION RUN AT` | writing an absent item did not count as overwriting | fixed in 2a3346ba |
+| An abandoned plain write replaced the result of a later acknowledged `INCR`, in 4 of 28 cases at a paused node | a result keeps its base's timestamp | not fixed. The guarantees allowed it, and the Redis page, which did not, now does |
+| After `DEL` the feed delivered the delete of an internal field that is not UTF-8, which stopped a consumer that decodes text | its filter knew two of the three reserved sort keys | fixed in bcba7244 |
+| After an accepted loss, an old session's transaction ran on the older value, and only then failed with `DATA_LOST`. Each retry ran again | only the client compared the session's start, after the reply | fixed in 7024ca92 |
+
+Each script passed after its fix, and again at 20c297ca. A gap that `feed.py` first reported was its own deadline of 90 s for a consumer of three changes a page.
+
+Not checked on node processes here: backups with two replicas of a shard down, S3, pruning, the expiry of feed cursors, and the feed through Java.
+
+### Changes to tests and oracles after 5a0465d1
+
+| change | verdict |
+| --- | --- |
+| `TransactionRefusals`: a half-open connection | too wide: it matched the key, and so other requests. Narrowed in 820487dc |
+| the same: all survivors behind the frontier | too wide: any error code. Narrowed in 820487dc. It is still weaker than before, and does not count the faults |
+| the same: `WRITE_ABORTED` for full buffers, and the lost period of an image; `UnverifiedRestarts` | weaker, for a true reason. Both need lowered limits or a restored image |
+| `TransactionChecker`: no version floor from an indeterminate write | weaker, as the guarantees are. The page of errors promised more, and was corrected |
+| `CutChecker` omits keys with an accepted loss | true reason, but it omits the whole key |
+| `FeedUsers` accepts an expiry after a step of cluster time | stricter for short retentions, and exact for long ones |
+| `PurgeChecker` | stricter than its earlier exemption |
+| `ConvergenceProbe` | a smaller preliminary sample; the digests are unchanged |
+| `ShardLossTest`, `FalseLossTest`, `ClusterSnapshotTest`, `RespCommandsTest`, `ScanBoundsTest`, `PeerConnectionTest`, `LocalClusterTest`, `BackupTest`, `DistantHashTest`, `TransactionTest`, `node-redis.mjs` | as strict: a changed setup, or a result that the product now defines differently |
+| `MissingVolumesTest`, `RemovedNodeRangeTest`, `UnloggedCommitTest`, `UndetectedImageTest` (all earlier) | as strict |
+| `NodeReplacementTest` (earlier) | same assertions, but the simultaneous failure now waits for an operator, which another test asserts |
+
+These verdicts come from reading the changes. No replaced test was run against a broken product.
+
 ## Details: The audit
 
 ```sh
@@ -288,10 +360,10 @@ between sites, and between the Java API and the Redis protocol. Each cohort also
 site. They reconnect to any of its nodes, and are checked as one session. Two more sessions keep a rarely written key in the
 [hot key cache](../docs/hot-keys.md), and come to depend on each change of it before the cache is refreshed.
 
-Meanwhile the seed shuffles 36 scenarios, which `--help` lists: every [fault action](../docs/command-line.md#faults), outages of
+Meanwhile the seed shuffles 43 scenarios, which `--help` lists: every [fault action](../docs/command-line.md#faults), outages of
 two groups, three groups and all sites, flapping, overlapping and rolling faults, random failed links, missing volumes, damaged tables, a power loss of origins
-whose second copies are wiped, a backup, and topology changes that a fault
-interrupts. A round of all of them takes about 20 minutes. After each heal the audit compares the replicas under load, and then reads
+whose second copies are wiped, laggards, backups, and rebuilds and topology changes that faults
+interrupt. A round of all of them takes about half an hour. After each heal the audit compares the replicas under load, and then reads
 every key with new sessions. The seed fixes the choices but not the timing, so a run does not repeat exactly.
 
 With `--aot-cache` the audit first creates the [ahead-of-time cache](../docs/deployment.md#faster-starts). Only a node that a topology
@@ -342,6 +414,6 @@ for each rule that is judged from the record.
 
 - **Rare races.** The simulator tries far more orders of events.
 - **A disk's volatile cache, or a torn block.** An emulated power loss keeps whatever the log has submitted to the kernel, and so do most virtual disks.
-- **Damaged logs, an idle cluster, several users, and data larger than memory.** The audit has none of them.
+- **An idle cluster, several users, and data larger than memory.** The audit has none of them.
 - **A site without a link to any replica of a key.** Its requests fail although all nodes are up, and the rules exempt that.
 - **Slow leaks.** `RESOURCE_GROWTH` needs runs of 15 minutes or more.
