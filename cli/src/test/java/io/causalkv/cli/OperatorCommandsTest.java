@@ -1,6 +1,7 @@
 package io.causalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.causalkv.cluster.LocalCluster;
 import java.io.IOException;
@@ -40,6 +41,13 @@ class OperatorCommandsTest {
 
         // site3 misses a write, which only the other two can then serve to the session.
         runJson(0, "cluster", "fault", "partition", "site:site3");
+        // Nodes poll the rules, so the partition begins after the command has returned.
+        await().atMost(ForcedRemovalTest.TIMEOUT)
+                .pollInSameThread()
+                .until(() -> runJson(0, "explain", "carts/alice")
+                        .at("/replicas/2/explanation/state")
+                        .asString()
+                        .equals("isolated"));
         runJson(0, "put", "carts/alice", "book", "--site=site1", "--timeout-ms=60000", tokenFile);
         JsonNode replicas = runJson(0, "explain", "carts/alice", tokenFile).get("replicas");
         assertThat(replicas.at("/2/explanation/refusal/code").asString()).isEqualTo("REPLICA_BEHIND");
