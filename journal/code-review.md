@@ -45,7 +45,7 @@ was not reproduced. The test now waits for the log.
 
 ## Design
 
-A get is `ClientConnection`, `ProtocolNode`, `GetService`, `Guard`, `Gate` and `ReadResult`, and a put is as short; nothing
+A get is `ClientConnection`, `ProtocolNode`, `GetService`, `ReadPrecondition`, `VersionSelector` and `ReadResult`, and a put is as short; nothing
 needed restructuring. `duplicates` found identical lines only in picocli fields and constructors. Reading found more: three
 copies of binding a port, two of connecting, two of "cache, else disk", two of refusing a missing dot, and two of the
 lane rule. Each now exists once.

@@ -89,7 +89,7 @@ While an origin is capped or fenced, each stream records the keys of up to 4,096
 | intact | Replays its log and catches up. Its undecided writes commit inside a [gap](../docs/frontier.md#gaps), except imported items that a fence has passed. |
 | old, by its [batch counter](../docs/protocol.md#remounted-volumes) | Treats the disk as empty. |
 | old, with an equally old counter, after a reboot | At start it changes nothing until all peers, or a quorum of failure groups, have reported. A peer that has more of the node's stream than the node proves a rollback (`DiskVerifier`), and the disk is then treated as empty. A gap covers what the other peers may hold. |
-| empty | Copies each shard from a peer, after which it acknowledges and serves. It coordinates writes again only after it has collected its old stream from every other replica (`StreamCollector`). |
+| empty | Copies each shard from a peer, after which it acknowledges and serves. It coordinates writes again only after it has collected its old stream from every other replica (`StreamRecovery`). |
 | lost for good | The first active member collects and seals the stream in the same way, which lifts the cap. |
 
 Collecting commits whatever is undecided. Requirements that only the origin had are lost, so the stream continues only

@@ -7,7 +7,7 @@ Nothing compared a running process with its peers. `MemorySnapshotTest` has both
 
 | option | result |
 | --- | --- |
-| a token relies on a handoff only while a second failure group follows the stream | Prototyped as one condition, `hasFollower`, in `HandoffResponder`. A sole survivor then never settles its failed peers' last writes: 8 of 300 seeds of `SIMULTANEOUS_OUTAGE` failed, and none without it. It does nothing for a lost write |
+| a token relies on a handoff only while a second failure group follows the stream | Prototyped as one condition, `hasFollower`, in `DependencyMarkerWriter`. A sole survivor then never settles its failed peers' last writes: 8 of 300 seeds of `SIMULTANEOUS_OUTAGE` failed, and none without it. It does nothing for a lost write |
 | treat every pause as a start | Not built: each pause beside a failed node would open a gap, with its refusals and its limit of 256 |
 | **hold the streams after a pause until the running nodes have reported** | Chosen (`PauseVerifier`). No format or token changes. Beside a failed member, a stream resumes about 0.5 s later |
 

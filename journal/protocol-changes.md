@@ -67,12 +67,12 @@ whole shard.
 
 With the session's context C:
 
-1. **Guard** (`Guard`). For each origin, `complete` is at least C's limit. The replica has received each dot of the
+1. **Guard** (`ReadPrecondition`). For each origin, `complete` is at least C's limit. The replica has received each dot of the
    key that C lists or that a requirement covered by C names, unless it returns a newer version. A scan checks the dots of its
    partition, and their digests tell which are overwritten or outside its range (`MissingWrites`). Otherwise the
    request waits up to 100 ms, and then the client tries the other replicas. A replica that lags F answers only when
    no other can, and then never with "not found".
-2. **Gate** (`Gate`). With V = C united with F, a committed version is visible if V contains its dependencies' limits,
+2. **Gate** (`VersionSelector`). With V = C united with F, a committed version is visible if V contains its dependencies' limits,
    and each of their dots is listed in C or is at or below V's timestamp. The newest visible version at or below V's
    timestamp is returned, or a newer one that C lists. While C has fewer than 8 dots, any newer visible version is
    returned, which makes most writes visible on arrival.

@@ -121,7 +121,7 @@ failure open, in 1 of 5,500 seeds: 48000544 had over 120 shards, and was still i
 | Role | Who | Keeps |
 | --- | --- | --- |
 | holder (`PastHolder`, `SiteCommands`) | each node that has served such a command in the last 5 s | a copy of the past |
-| registrar (`Registrar`, `Registrars`) | up to nine nodes of the site, chosen by a hash of their ids | the past in its log and in a file outside the data directory |
+| registrar (`LeaseGrantor`, `LeaseGrantors`) | up to nine nodes of the site, chosen by a hash of their ids | the past in its log and in a file outside the data directory |
 
 A site of n nodes, with n below nine, adds up to n - 1 registrars from the nearest other sites. Its own nodes are still a
 majority, so it reads while it is cut off, and a site of two nodes survives either. A site without a holder costs no
@@ -129,18 +129,18 @@ message and no disk write, except in a recovery.
 
 ## Details: Terms
 
-The cluster map lists each site's registrars as a sequence of **terms** (`RegistrarTerm`), so a new node knows its predecessors.
+The cluster map lists each site's registrars as a sequence of **terms** (`LeaseGrantorTerm`), so a new node knows its predecessors.
 A term is dropped from the map once it has stopped and most of its members have left the cluster. A new node becomes a registrar
 only after it has started, unless its site has no other: once all new nodes have, or 5 s after the latest start.
 
-A running node leaves the map only after it has reported a map in which it is no registrar (`RegistrarChanges`). One that is
+A running node leaves the map only after it has reported a map in which it is no registrar (`LeaseGrantorChanges`). One that is
 [removed as dead](../docs/topology-changes.md#dead-nodes) may only be cut off, and then goes on reading for its clients. The map therefore lists
 the members of an ended term that have not reported its end, for as long as they are a majority. The next term waits for them, and
 for a removed one until `topology confirm-stopped` names it.
 
 ## Details: Recovery
 
-After a start, and in a new term, a registrar votes only once all of these hold (`RegistrarRecovery`). In a healthy cluster they
+After a start, and in a new term, a registrar votes only once all of these hold (`LeaseGrantorRecovery`). In a healthy cluster they
 take 1.5 to 3 s, for which commands wait.
 
 1. Its own leases of level 4 have expired, and every majority of an earlier term has a member that has stopped granting.

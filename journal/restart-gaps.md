@@ -145,7 +145,7 @@ inside the gap, above the disk's last position and above every fence. No other t
 A union or reused time can move such a limit past the gap. Each reply therefore has a **stamp**: the node's time origin and the end of its last open gap with unverified limits.
 
 - A union keeps the limits of operands with different stamps (`Provenance`) until a node whose frontier covers them has checked them (`ContextStamper`).
-- An operand with another time origin is refused the shard if it is past the origin's disk and its node may not have known the gap (`TimeOrigins`).
+- An operand with another time origin is refused the shard if it is past the origin's disk and its node may not have known the gap (`ClockEpochs`).
 - A gap carries the time origin under which it was opened, for the nodes that missed that restart. A gap without one is assumed to follow a restart.
 - A context without a stamp counts as one with another time origin.
 - A node whose time has restarted inside a gap adopts a higher time origin only from a node that knows that gap.

@@ -101,7 +101,7 @@ version age of 0.6 s was added. Each of the five now has a test that fails when 
 | the horizon waits for all replicas | `PurgeTest` | a replica that sends but does not receive. One that is down stops its stream, which holds the others' checkpointed position back without this rule. The test checks the tombstone, since a replica below the horizon would clear its shard and still answer correctly |
 | old rows in a transfer are ignored | `PurgeTest` | a source with a row that the receiver has deleted and purged; the test inserts it into a chunk |
 | only statuses that echo this incarnation count | `RecoveryTest` | statuses from before a write that reach the node after its restart on an old disk |
-| the gate checks the limits of dependencies | `GateTest` | nothing: a reader inherits the dependencies, so without the rule it is refused later and never gets a wrong answer |
+| the gate checks the limits of dependencies | `VersionSelectorTest` | nothing: a reader inherits the dependencies, so without the rule it is refused later and never gets a wrong answer |
 
 The first generator could not find a missing requirement in 400 seeds, because a relay closes every gap within a round
 trip. Three additions made such faults reachable: dropping a single message type, such as transfer chunks; a motif in

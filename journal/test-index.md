@@ -18,7 +18,7 @@ Names in capitals are [rules of the audit](audit.md#details-rules).
 | a write becomes visible although its dependency is down, and the dependency is refused | `WRITE_NOT_VISIBLE` with three groups down | `CausalityTest`, `OperatorCommandsTest` |
 | tokens stay small, whatever the number of clients and sites | | `FenceTest`, `ContextTest`, `TokenCodecTest`, `WriteTest`, `TokenBudgetTest`, `TokenSizeTest` |
 | a mass rebind or an overload does not take down the survivors | | `OverloadTest`, `RebindTest`, `ClientFrontendTest`, `BackpressureTest` |
-| a stalled dependency holds up no other write | `WRITE_NOT_VISIBLE` in an outage | `CausalityTest`, `GateTest` |
+| a stalled dependency holds up no other write | `WRITE_NOT_VISIBLE` in an outage | `CausalityTest`, `VersionSelectorTest` |
 | a rebind needs no operator and no server state | `AVOIDABLE_READ_REFUSAL`, `AVOIDABLE_WRITE_REFUSAL` | `RebindTest`, `ClientTest` |
 | a token is valid at every site, in both protocols and across topology changes | `PERMANENT_ERROR` | `RespCommandsTest`, `NodeLifecycleTest`, `TokenCodecTest` |
 | an empty, old, damaged, full, stalled or failing disk gives no wrong answer, within the [limits](../docs/guarantees.md#limits-of-the-promises) | all, in the disk scenarios | `RestartGapTest`, `RecoveryTest`, `LocalClusterTest`, `NodeLifecycleTest`, `DataDirectoryTest`, `DiskFaultTest` |
@@ -29,7 +29,7 @@ Names in capitals are [rules of the audit](audit.md#details-rules).
 | the store stays near the compressed size of its rows, and frees dropped ones | | `StoreSpaceTest` |
 | a full disk, a slow flush or a backlog of reads does not exhaust the heap | `UNEXPECTED_EXIT`, in the disk scenarios | `MemoryBoundTest`, `ParkedRequestsTest`, `DiskReadQueueTest`, `StoreTest` |
 | missing volumes, two wiped disks and forced removals cause refusals, and volumes that return end them | all, in `MISSING_VOLUMES` | `ShardLossTest`, `MissingVolumesTest`, `CompatibilityTest`, `SeedTest` |
-| neither a remount nor a full restart with clocks behind hides a lost write, and a shard that lost nothing needs no operator | | `ShardLossTest`, `FalseLossTest`, `HostRecordFileTest`, `SeedTest` |
+| neither a remount nor a full restart with clocks behind hides a lost write, and a shard that lost nothing needs no operator | | `ShardLossTest`, `FalseLossTest`, `SuperblockFileTest`, `SeedTest` |
 | any number of wrong wall clocks is harmless, within the [limits](../docs/guarantees.md#limits-of-the-promises) | all, in `CLOCK_SKEW` and `MAJORITY_CLOCK_SKEW` | `ClockAndIdentityTest`, `ClusterClockTest` |
 | a topology change keeps the guarantees, and survives crashes | all, in the topology scenarios | `ChangeStepperTest`, `ChangePlannerTest`, `ControlPlaneTest`, `TopologyCommandsTest` |
 | no change deletes a copy before its replacement is durable; new failure groups apply at once | | `MoveTest`, `ChangeStepperTest`, `OracleSensitivityTest`, `SeedTest` |

@@ -16,4 +16,4 @@
 - **Cost:** An overloaded follower refuses appends sooner, and the collector may promote more objects.
   With a small heap, lists end sooner in an outage, and a catch-up of long keys scans the change index sooner. Not measured.
 - **Test:** `SettlerTest.countsTheHeapOfAFullStoreTowardTheReplicationLimit` and
-  `recordsFewerSettledKeysIfTheyAreLong`, `ChangeWitnessTest`.
+  `recordsFewerSettledKeysIfTheyAreLong`, `ChangeListHolderTest`.

@@ -6,4 +6,4 @@
   The reboot beside a dead peer also leaves a cap, so the frontier cannot replace the record.
 - **Fix, for reads:** The same leases for reads. The tester's script, which only read, passes.
 - **What remains:** Writes, and reads of a shard that both nodes hold. The stopped node and the rebooted one may have served a write while the third was cut off, and an image looks the same afterwards.
-- **Tests:** `SiteSessionTest.readsWithOneNodeDownAfterTheRemoteRegistrarHasLostPowerAndWritesOnceTheNodeReturns`. `testing/known-bugs/run foreign_reboot_stops_site_session` now writes too, and is expected to fail.
+- **Tests:** `SiteSessionTest.readsWithOneNodeDownAfterTheRemoteLeaseGrantorHasLostPowerAndWritesOnceTheNodeReturns`. `testing/known-bugs/run foreign_reboot_stops_site_session` now writes too, and is expected to fail.

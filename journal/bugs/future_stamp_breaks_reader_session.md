@@ -5,4 +5,4 @@
 - **Cause:** neither the time nor the size of a provenance was bounded.
 - **Fix:** a future provenance gets `TOKEN_FROM_FUTURE`. Operands with over 256 caps or 256 KiB of caps together become one with `Stamp.OLDEST` and no cap.
 - **Cost:** such a union is refused every shard with an open gap.
-- **Tests:** `ReusedTimeTest.refusesTokenWithAFutureTimeOrigin`, `ProvenanceTest.keepsAUnionDecodableIfAnOperandHasManyOrLargeCaps`.
+- **Tests:** `ReusedTimeTest.refusesTokenWithAFutureClockEpoch`, `ProvenanceTest.keepsAUnionDecodableIfAnOperandHasManyOrLargeCaps`.

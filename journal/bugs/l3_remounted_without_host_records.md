@@ -6,4 +6,4 @@
 - **Fix:** such a move and this loss leave the same disks, so both are refused. A volume that has a disk id and finds no host record is rolled back (`DiskTracker`), which also covers a snapshot on a new host.
   The special case in `RemountRecovery` is gone. A host that cannot keep a record gives its disk no id, and a disk without an id gets one only after the host record has it, so neither looks like a move.
 - **Cost:** a volume that moves without `started` is compared with its peers. Two of one shard at once need `accept-loss`, which keeps all their writes.
-- **Tests:** `ShardLossTest.refusesAWriteOfTwoTemporaryDisksIfTheOriginHasLostItsHostRecord`, `keepsAllWritesIfAllVolumesMoveWithoutTheirHostRecords`, `isExpectedToFailToRecoverWithoutAnOperatorIfAllVolumesMoveToNewHosts` for that cost, `OldVolumeTest.detectsNoRollbackOfADiskThatHasRunWithoutAHostRecord`.
+- **Tests:** `ShardLossTest.refusesAWriteOfTwoTemporaryDisksIfTheOriginHasLostItsSuperblock`, `keepsAllWritesIfAllVolumesMoveWithoutTheirHostRecords`, `isExpectedToFailToRecoverWithoutAnOperatorIfAllVolumesMoveToNewHosts` for that cost, `OldVolumeTest.detectsNoRollbackOfADiskThatHasRunWithoutASuperblock`.

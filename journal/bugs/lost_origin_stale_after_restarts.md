@@ -5,4 +5,4 @@
 - **Cause:** a checkpoint kept only the current time origin, so the nodes forgot that cluster time had restarted inside the gap.
 - **Fix:** a checkpoint has a `DiskHistory` record for each origin since the start of the oldest open gap. Earlier releases take the last one, as before.
 - **Cost:** about 20 bytes of a checkpoint for each of those origins.
-- **Test:** `ReusedTimeTest.refusesTokenWithATimeOriginOfTheLostPeriodAfterFurtherRestarts`.
+- **Test:** `ReusedTimeTest.refusesTokenWithAClockEpochOfTheLostPeriodAfterFurtherRestarts`.

@@ -10,4 +10,4 @@
 - **What remains:** [two executions](w6a_machine_image_site_session.md#why-a-power-loss-is-refused-too) show that a shard of both the rebooted and the missing node must be refused, which is the one that the script reads.
   Writes are refused too. One that depended on the bound would be hidden, or would make its readers at all other sites be refused those shards.
 - **Tests:** `SiteSessionTest.refusesAStrandedDependencyAfterTheWholeSiteHasLostPower` and `keepsAStrandedDependencyThatWasReadUnderALeaseForReads`. `isExpectedToFailToWriteUntilTheHealAfterTheWholeSiteHasLostPower`
-  and `testing/known-bugs/run rebooted_site_refuses_session` show what remains. The simulator's oracle exempts that by the injected faults (`RebootedRegistrars`).
+  and `testing/known-bugs/run rebooted_site_refuses_session` show what remains. The simulator's oracle exempts that by the injected faults (`RebootedLeaseGrantors`).

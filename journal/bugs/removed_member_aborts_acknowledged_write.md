@@ -5,5 +5,5 @@
   and was removed as dead. The origin restarted, aborted both, and served the older value to the writer.
 - **Cause:** `UndecidedImports` took the promises of all live peers for a fence. The dead member, which had acknowledged the writes, was no longer among them.
 - **Fix:** Beside a dead member, only a fence that a peer has in force counts. Without one, the stream resumes once every live peer has answered, and aborts nothing.
-- **Wrong guesses:** A clock of the suspended node, the split of the shard, and the fence of `StreamCollector`.
+- **Wrong guesses:** A clock of the suspended node, the split of the shard, and the fence of `StreamRecovery`.
 - **Test:** `UndecidedImportTest.keepsTheWritesThatAMemberAcknowledgedBeforeItsRemoval`.

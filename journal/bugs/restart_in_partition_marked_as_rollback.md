@@ -9,5 +9,5 @@
 - **A wrong first version,** e806b45d, used only the node's origin, which arrives with a status. A node that failed between the gap and that status never marked it, which gave a stale read.
 - **Cost:** 15 bytes of a checkpoint for each such gap.
 - **Not covered:** the refusal remains below feature level 4, where gaps have no time origin. The false mark also returns if cluster time restarts [before the gap opens](half_restart_marked_as_rollback.md) or, by reading, while it is open. A fence that stops inside the gap causes [another](intact_disk_marked_as_rolled_back.md).
-- **Tests:** `RestartInPartitionTest`, `GapRollbackTest`, `LostPeriodRowTest.refusesTheMessageIfTheGapArrivesBeforeTheTimeOrigin` and `publishesTheRollbackWithoutAStatus`.
+- **Tests:** `RestartInPartitionTest`, `GapRollbackTest`, `LostPeriodRowTest.refusesTheMessageIfTheGapArrivesBeforeTheClockEpoch` and `publishesTheRollbackWithoutAStatus`.
 - **Since feature level 5:** no level below 4 is in use, so every new gap has a time origin.

@@ -5,4 +5,4 @@
 - **Cause:** `StopCheck` tested replicas, the quorum of groups and relays, but not the registrars.
 - **Fix:** it refuses a step that takes the majority of the registrars from a site that keeps a serving node.
 - **Cost:** such a rolling restart stops until the missing node returns.
-- **Test:** `StopCheckTest.keepsTheMajorityOfTheRegistrarsOfASiteThatGoesOnServing`.
+- **Test:** `StopCheckTest.keepsTheMajorityOfTheLeaseGrantorsOfASiteThatGoesOnServing`.

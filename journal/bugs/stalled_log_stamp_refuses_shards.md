@@ -5,4 +5,4 @@
 - **Cause:** the past had the heard frontier and the logged time origin, so other nodes took it for a token of reused time.
 - **Fix:** while the log is stalled or lacks the time origin, a past above the logged frontier names no time origin.
 - **Cost:** such a past is not checked for reused time.
-- **Test:** `SiteSessionTest.servesOnAStalledLogAfterTheOtherNodesRestartWithANewTimeOrigin`.
+- **Test:** `SiteSessionTest.servesOnAStalledLogAfterTheOtherNodesRestartWithANewClockEpoch`.

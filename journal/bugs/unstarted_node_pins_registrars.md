@@ -5,4 +5,4 @@
 - **Cause:** that fix kept the old term, with no time limit, until all preferred registrars had started.
 - **Fix:** 5 s after the latest start, a term of the started nodes begins if it has more of them. The change does that even while it waits for the missing node.
 - **Cost:** one more term, and so one more recovery, for each pause between starts. Not measured.
-- **Test:** `ChangeStepperTest.makesTheStartedNodesRegistrarsWhileAnotherDoesNotStart`.
+- **Test:** `ChangeStepperTest.makesTheStartedNodesLeaseGrantorsWhileAnotherDoesNotStart`.

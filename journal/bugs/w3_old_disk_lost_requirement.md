@@ -13,7 +13,7 @@ A restore without a reboot is [detected](w2_old_disk_merged_token.md#what-the-ev
 
 Waiting for every member after a reboot [stopped all writes](reboot_beside_failed_node_stops_writes.md) and was undone. The present wait involves no member that has failed, and has an alternative:
 
-- **Fix:** if all members answer a start, the stream resumes once all have decided what any of them had received of the other streams (`RequirementBarrier`). That includes the target of any lost requirement.
+- **Fix:** if all members answer a start, the stream resumes once all have decided what any of them had received of the other streams (`MarkerBarrier`). That includes the target of any lost requirement.
   After 1 s, or at once if the stream has undecided writes, it resumes with a gap with unverified limits instead, as it does beside a silent member. A replica closes such a gap only when it is past the barrier.
   While the peers renew a fence of the stream, no limit would be unverified, so the node goes on waiting; it is not capped then.
 - **Cost:** a restarted node coordinates writes about two round trips later, or up to 1 s beside a lagging member, or after its catch-up if it was fenced; not measured. No format changes.

@@ -5,11 +5,11 @@
 - **Cause:** the node was its own majority in the old term, and the successor took its removal for a stop.
 - **First fix, since deleted:** a node took a lease only with a frontier of the last 4 s. That [stopped the reads of every cut-off site](cut_off_site_refuses_reads.md), and had to be off
   [with three groups](removed_node_session_in_three_groups.md). It also missed a side of a partition that has a quorum of groups.
-- **Fix:** the successor waits instead. An ended term lists its members that have not reported its end, while they are a majority (`RegistrarTerm.uninformedIds`). A removed one counts as
+- **Fix:** the successor waits instead. An ended term lists its members that have not reported its end, while they are a majority (`LeaseGrantorTerm.uninformedIds`). A removed one counts as
   running until `topology confirm-stopped` names it. With `--directory`, the command stops the process and confirms it.
 - **Cost:** after a silent majority of a site's registrars is removed, the site refuses commands without a token until that command. The session was already down since their failure.
   It served three commands 2.1 and 2.2 s after the confirmation, in two runs on node processes. The map has one more section, which older releases skip.
-- **Tests:** `SiteSessionTest.refusesAtTheSuccessorOfARemovedNodeUntilItsStopIsConfirmed`, `ChangeStepperTest.keepsTheTermOfADeadSoleRegistrarUntilItsStopIsConfirmed`,
+- **Tests:** `SiteSessionTest.refusesAtTheSuccessorOfARemovedNodeUntilItsStopIsConfirmed`, `ChangeStepperTest.keepsTheTermOfADeadSoleLeaseGrantorUntilItsStopIsConfirmed`,
   `ControlPlaneTest.acceptsTheConfirmationOfAStopOnlyForARemovedNode`.
 
 ## Why an operator must confirm

@@ -4,8 +4,8 @@ import io.causalkv.cluster.FaultTarget;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.control.ControlStatus;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.Node;
-import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.change.ChangeSummary;
@@ -123,7 +123,7 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
                 status = session.followChange(!noWait);
                 outcome = status.complete() ? Outcome.COMPLETE : outcome;
             }
-            List<Integer> unconfirmedIds = RegistrarTerm.listUnconfirmedNodeIds(status.map());
+            List<Integer> unconfirmedIds = LeaseGrantorTerm.listUnconfirmedNodeIds(status.map());
             String text = describeOutcome(outcome, target, remedies, planText)
                     + TopologyConfirmStoppedCommand.describeUnconfirmedNodes(unconfirmedIds);
             output.printResult(

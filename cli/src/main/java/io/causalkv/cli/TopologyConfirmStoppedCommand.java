@@ -4,7 +4,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Limits;
 import io.causalkv.core.context.NodeSet;
-import io.causalkv.core.map.RegistrarTerm;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -39,7 +39,7 @@ final class TopologyConfirmStoppedCommand implements Callable<Integer> {
             session.getClient()
                     .confirmStopped(
                             NodeSet.of(nodeIds.stream().mapToInt(id -> id).toArray()));
-            List<Integer> remainingIds = RegistrarTerm.listUnconfirmedNodeIds(
+            List<Integer> remainingIds = LeaseGrantorTerm.listUnconfirmedNodeIds(
                     session.getClient().fetchStatus().map());
             output.printResult(new Report(remainingIds), () -> "Confirmed." + describeUnconfirmedNodes(remainingIds));
             return ExitStatus.SUCCESS;

@@ -10,7 +10,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.security.ClientCredentials;
 import io.causalkv.topology.change.ChangeStepper;
-import io.causalkv.topology.change.RegistrarChanges;
+import io.causalkv.topology.change.LeaseGrantorChanges;
 import io.causalkv.topology.change.Step;
 import io.causalkv.topology.placement.PlacementReport;
 import java.io.IOException;
@@ -141,7 +141,7 @@ final class TopologySession implements AutoCloseable {
         }
         NodeSet stoppedIds = NodeSet.of(localCluster.listNodes().stream()
                 .mapToInt(NodeInfo::id)
-                .filter(RegistrarChanges.findUnconfirmedNodeIds(status.map())::contains)
+                .filter(LeaseGrantorChanges.findUnconfirmedNodeIds(status.map())::contains)
                 .toArray());
         if (!stoppedIds.isEmpty()) {
             client.confirmStopped(stoppedIds);

@@ -3,7 +3,7 @@ package io.causalkv.cli;
 import io.causalkv.control.ControlStatus;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.FeatureLevels;
-import io.causalkv.core.map.RegistrarTerm;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.topology.change.ChangeSummary;
 import io.causalkv.topology.change.SilentNode;
@@ -78,7 +78,7 @@ final class TopologyStatusCommand implements Callable<Integer> {
                 status.waitReasons().stream()
                         .map(reason -> reason.describeReason(map))
                         .toList(),
-                RegistrarTerm.listUnconfirmedNodeIds(map),
+                LeaseGrantorTerm.listUnconfirmedNodeIds(map),
                 FeatureLevels.hasLevel5(map) ? policy.timeoutSeconds() : ReplacementPolicy.DISABLED,
                 policy.copyMegabytesPerSecond(),
                 silentNodes.stream()

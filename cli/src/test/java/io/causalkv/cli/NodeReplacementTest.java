@@ -88,7 +88,7 @@ class NodeReplacementTest {
                     .isFalse();
             await().atMost(TIMEOUT).untilAsserted(() -> {
                 runSuccessfully(cluster, "topology", "wait");
-                assertThat(cluster.getMap().getProperties().registrarTerms())
+                assertThat(cluster.getMap().getProperties().leaseGrantorTerms())
                         .isNotEmpty()
                         .allMatch(term -> term.uninformedIds().isEmpty());
             });

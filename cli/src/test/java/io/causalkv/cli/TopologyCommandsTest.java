@@ -9,7 +9,7 @@ import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import io.causalkv.topology.TopologyReader;
-import io.causalkv.topology.change.RegistrarChanges;
+import io.causalkv.topology.change.LeaseGrantorChanges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,7 +86,8 @@ class TopologyCommandsTest {
                     .contains("use the old groups until they have it: a/0\n");
             assertThat(runSuccessfully(cluster, "topology", "drain-site", "a").errors())
                     .contains("treated as dead: a/0");
-            assertThat(RegistrarChanges.findUnconfirmedNodeIds(cluster.getMap()).isEmpty())
+            assertThat(LeaseGrantorChanges.findUnconfirmedNodeIds(cluster.getMap())
+                            .isEmpty())
                     .isTrue();
 
             assertThat(runSuccessfully(cluster, "get", "items@a/1", "--token-file", token)

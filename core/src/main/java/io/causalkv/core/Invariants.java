@@ -6,7 +6,7 @@ import java.util.Locale;
  * Checks of the program's own assumptions. They run in production, and a node that fails one stops, because its state
  * can no longer be trusted. They are never used for input from a client or a file.
  *
- * <p>A message is a format string that names each value, such as {@code "complete=%d exceeds received=%d"}. The
+ * <p>A message is a format string that names each value, such as {@code "decidedThrough=%d exceeds received=%d"}. The
  * overloads take primitives, so a check that passes allocates nothing.
  */
 public final class Invariants {

@@ -36,7 +36,7 @@ final class OutagePolicy {
     /** Returns whether a node will repeat {@code refusal} for as long as an outage lasts. */
     static boolean isLasting(Reply.Failure refusal) {
         ErrorCode code = refusal.code();
-        return !refusal.imminent()
+        return !refusal.canWait()
                 && (code == ErrorCode.NOT_ENOUGH_REPLICAS
                         || code == ErrorCode.REPLICA_BEHIND
                         || code == ErrorCode.CONTEXT_EXCEEDS_CAP

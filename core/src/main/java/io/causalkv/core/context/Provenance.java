@@ -26,7 +26,7 @@ public record Provenance(Stamp stamp, List<Operand> operands) {
     private static final int MAX_OPERAND_CAP_BYTES = Limits.MAX_CONTEXT_CAP_BYTES / 4;
 
     private static final Comparator<Stamp> STAMP_ORDER =
-            Comparator.comparingLong(Stamp::timeOriginMicros).thenComparingLong(Stamp::gapEnd);
+            Comparator.comparingLong(Stamp::clockEpochMicros).thenComparingLong(Stamp::gapEnd);
 
     /**
      * The union of the operands that had one stamp.
@@ -70,12 +70,12 @@ public record Provenance(Stamp stamp, List<Operand> operands) {
                         .toList());
     }
 
-    /** Returns the highest time origin of a stamp, or position of an operand. */
+    /** Returns the highest clock epoch of a stamp, or position of an operand. */
     public long getMaxPosition() {
-        long position = stamp.timeOriginMicros();
+        long position = stamp.clockEpochMicros();
         for (int index = 0; index < operands.size(); index++) {
             Operand operand = operands.get(index);
-            position = Math.max(position, operand.stamp.timeOriginMicros());
+            position = Math.max(position, operand.stamp.clockEpochMicros());
             position = Math.max(position, Math.max(operand.maxPosition, operand.limits.getTimestamp()));
         }
         return position;

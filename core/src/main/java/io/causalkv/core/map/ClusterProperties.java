@@ -11,7 +11,7 @@ import java.util.List;
  * @param nextNodeId above every node id that the cluster has used, or 0 if no change has recorded it
  * @param nextIndexes by site id, above every node index that the site has used; empty if no change has recorded them
  * @param resets the resets of the control plane, oldest first
- * @param registrarTerms the terms of each site whose registrars have changed, oldest first
+ * @param leaseGrantorTerms the terms of each site whose lease grantors have changed, oldest first
  * @param deadNodeIds the nodes that have ever been a DEAD member. They handed nothing over, so their disks may have the
  *     last copies of acknowledged writes
  */
@@ -20,7 +20,7 @@ public record ClusterProperties(
         int nextNodeId,
         List<Integer> nextIndexes,
         List<ControlReset> resets,
-        List<RegistrarTerm> registrarTerms,
+        List<LeaseGrantorTerm> leaseGrantorTerms,
         NodeSet deadNodeIds,
         ReplacementPolicy replacementPolicy) {
     /** The properties of a map of format version 1. Level 2 is the first that a map can state, so it is implied. */
@@ -39,7 +39,7 @@ public record ClusterProperties(
     public ClusterProperties {
         nextIndexes = List.copyOf(nextIndexes);
         resets = List.copyOf(resets);
-        registrarTerms = List.copyOf(registrarTerms);
+        leaseGrantorTerms = List.copyOf(leaseGrantorTerms);
     }
 
     /** Returns the lowest generation of a Raft group that may commit a successor of the map. */
@@ -62,31 +62,31 @@ public record ClusterProperties(
 
     public ClusterProperties withFeatureLevel(int newFeatureLevel) {
         return new ClusterProperties(
-                newFeatureLevel, nextNodeId, nextIndexes, resets, registrarTerms, deadNodeIds, replacementPolicy);
+                newFeatureLevel, nextNodeId, nextIndexes, resets, leaseGrantorTerms, deadNodeIds, replacementPolicy);
     }
 
     public ClusterProperties withNextIds(int newNextNodeId, List<Integer> newNextIndexes) {
         return new ClusterProperties(
-                featureLevel, newNextNodeId, newNextIndexes, resets, registrarTerms, deadNodeIds, replacementPolicy);
+                featureLevel, newNextNodeId, newNextIndexes, resets, leaseGrantorTerms, deadNodeIds, replacementPolicy);
     }
 
     public ClusterProperties withResets(List<ControlReset> newResets) {
         return new ClusterProperties(
-                featureLevel, nextNodeId, nextIndexes, newResets, registrarTerms, deadNodeIds, replacementPolicy);
+                featureLevel, nextNodeId, nextIndexes, newResets, leaseGrantorTerms, deadNodeIds, replacementPolicy);
     }
 
-    public ClusterProperties withRegistrarTerms(List<RegistrarTerm> newTerms) {
+    public ClusterProperties withLeaseGrantorTerms(List<LeaseGrantorTerm> newTerms) {
         return new ClusterProperties(
                 featureLevel, nextNodeId, nextIndexes, resets, newTerms, deadNodeIds, replacementPolicy);
     }
 
     public ClusterProperties withReplacementPolicy(ReplacementPolicy newPolicy) {
         return new ClusterProperties(
-                featureLevel, nextNodeId, nextIndexes, resets, registrarTerms, deadNodeIds, newPolicy);
+                featureLevel, nextNodeId, nextIndexes, resets, leaseGrantorTerms, deadNodeIds, newPolicy);
     }
 
     public ClusterProperties withDeadNodeIds(NodeSet newDeadNodeIds) {
         return new ClusterProperties(
-                featureLevel, nextNodeId, nextIndexes, resets, registrarTerms, newDeadNodeIds, replacementPolicy);
+                featureLevel, nextNodeId, nextIndexes, resets, leaseGrantorTerms, newDeadNodeIds, replacementPolicy);
     }
 }

@@ -12,7 +12,7 @@ import io.causalkv.core.map.ClusterProperties;
 import io.causalkv.core.map.ClusterProperties.ControlReset;
 import io.causalkv.core.map.HomePolicy;
 import io.causalkv.core.map.Keyspace;
-import io.causalkv.core.map.RegistrarTerm;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.core.map.Site;
 import io.netty.buffer.ByteBuf;
@@ -133,14 +133,14 @@ enum MapSection {
      * The uninformed members of a term follow it as a term of site {@link #UNINFORMED_SITE_ID}. A node that supports only
      * feature level 2 ignores such a term but forwards it, whereas it drops a section that it does not know.
      */
-    REGISTRAR_TERMS(9) {
+    LEASE_GRANTOR_TERMS(9) {
         @Override
         void writeFields(ByteBuf output, ClusterMap map) {
-            List<RegistrarTerm> terms = new ArrayList<>();
-            for (RegistrarTerm term : map.getProperties().registrarTerms()) {
+            List<LeaseGrantorTerm> terms = new ArrayList<>();
+            for (LeaseGrantorTerm term : map.getProperties().leaseGrantorTerms()) {
                 terms.add(term);
                 if (!term.uninformedIds().isEmpty()) {
-                    terms.add(new RegistrarTerm(
+                    terms.add(new LeaseGrantorTerm(
                             UNINFORMED_SITE_ID,
                             0,
                             term.uninformedIds().stream().boxed().toList()));
@@ -157,18 +157,19 @@ enum MapSection {
 
         @Override
         ClusterMap readFields(ByteBuf input, ClusterMap map) {
-            List<RegistrarTerm> entries = readList(
+            List<LeaseGrantorTerm> entries = readList(
                     input,
-                    buffer -> new RegistrarTerm(
+                    buffer -> new LeaseGrantorTerm(
                             readVarInt(buffer),
                             readVarInt(buffer),
                             readList(buffer, element -> readVarInt(element, Limits.MAX_NODE_ID))));
-            List<RegistrarTerm> terms = new ArrayList<>();
-            for (RegistrarTerm entry : entries) {
+            List<LeaseGrantorTerm> terms = new ArrayList<>();
+            for (LeaseGrantorTerm entry : entries) {
                 if (entry.siteId() != UNINFORMED_SITE_ID) {
                     terms.add(entry);
                 } else if (terms.isEmpty()) {
-                    throw Fields.createMalformed("the uninformed registrars " + entry.nodeIds() + " follow no term");
+                    throw Fields.createMalformed(
+                            "the uninformed lease grantors " + entry.nodeIds() + " follow no term");
                 } else {
                     int lastIndex = terms.size() - 1;
                     NodeSet uninformedIds = NodeSet.of(
@@ -176,7 +177,7 @@ enum MapSection {
                     terms.set(lastIndex, terms.get(lastIndex).withUninformedIds(uninformedIds));
                 }
             }
-            return map.withProperties(map.getProperties().withRegistrarTerms(terms));
+            return map.withProperties(map.getProperties().withLeaseGrantorTerms(terms));
         }
     },
     DEAD_NODES(10) {
@@ -192,18 +193,18 @@ enum MapSection {
             return map.withProperties(map.getProperties().withDeadNodeIds(ContextCodec.readNodeSet(input)));
         }
     },
-    /** Only stored maps have this section. {@link #REGISTRAR_TERMS} now has its content. */
-    UNINFORMED_REGISTRARS(11) {
+    /** Only stored maps have this section. {@link #LEASE_GRANTOR_TERMS} now has its content. */
+    UNINFORMED_LEASE_GRANTORS(11) {
         @Override
         void writeFields(ByteBuf output, ClusterMap map) {}
 
         @Override
         ClusterMap readFields(ByteBuf input, ClusterMap map) {
-            List<RegistrarTerm> terms = new ArrayList<>();
-            for (RegistrarTerm base : map.getProperties().registrarTerms()) {
+            List<LeaseGrantorTerm> terms = new ArrayList<>();
+            for (LeaseGrantorTerm base : map.getProperties().leaseGrantorTerms()) {
                 terms.add(base.withUninformedIds(ContextCodec.readNodeSet(input)));
             }
-            return map.withProperties(map.getProperties().withRegistrarTerms(terms));
+            return map.withProperties(map.getProperties().withLeaseGrantorTerms(terms));
         }
     },
 

@@ -17,7 +17,7 @@ import java.util.List;
  * Encodes a {@link Provenance} as caps that have no effect, so that earlier releases ignore it. A number is the position of a cap
  * with no origin, and a set of origins is a cap at the context's timestamp.
  *
- * <p>The fields are the stamp's time origin, its gap end unless that is 0 and last, and the operands. Each operand has its stamp,
+ * <p>The fields are the stamp's clock epoch, its gap end unless that is 0 and last, and the operands. Each operand has its stamp,
  * maximum position, timestamp and cap count, and then the position and the origins of each cap.
  */
 final class ProvenanceCodec {
@@ -32,7 +32,7 @@ final class ProvenanceCodec {
     static int countFields(Provenance provenance) {
         List<Provenance.Operand> operands = provenance.operands();
         if (operands.isEmpty() && provenance.stamp().gapEnd() == 0) {
-            return provenance.stamp().timeOriginMicros() == 0 ? 0 : 1;
+            return provenance.stamp().clockEpochMicros() == 0 ? 0 : 1;
         }
         int fieldCount = STAMP_FIELD_COUNT;
         for (int index = 0; index < operands.size(); index++) {
@@ -44,7 +44,7 @@ final class ProvenanceCodec {
     /** {@code timestamp} is that of the context, and {@code fieldCount} is from {@link #countFields}. */
     static void writeProvenance(ByteBuf output, Provenance provenance, int fieldCount, long timestamp) {
         if (fieldCount > 0) {
-            writeNumber(output, provenance.stamp().timeOriginMicros(), timestamp);
+            writeNumber(output, provenance.stamp().clockEpochMicros(), timestamp);
         }
         if (fieldCount > 1) {
             writeNumber(output, provenance.stamp().gapEnd(), timestamp);
@@ -65,7 +65,7 @@ final class ProvenanceCodec {
 
     private static void writeOperands(ByteBuf output, List<Provenance.Operand> operands, long timestamp) {
         for (Provenance.Operand operand : operands) {
-            writeNumber(output, operand.stamp().timeOriginMicros(), timestamp);
+            writeNumber(output, operand.stamp().clockEpochMicros(), timestamp);
             writeNumber(output, operand.stamp().gapEnd(), timestamp);
             writeNumber(output, operand.maxPosition(), timestamp);
             writeNumber(output, operand.limits().getTimestamp(), timestamp);

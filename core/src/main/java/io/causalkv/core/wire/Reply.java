@@ -258,13 +258,13 @@ public sealed interface Reply {
     /**
      * A refusal.
      *
-     * @param imminent whether the node expects the cause to pass within a WAN delay
+     * @param canWait whether the node expects the cause to pass within a WAN delay
      * @param refusesLastResort whether the node would refuse the read with {@code lastResort} set too
      */
-    record Failure(long id, ErrorCode code, String message, boolean imminent, boolean refusesLastResort)
+    record Failure(long id, ErrorCode code, String message, boolean canWait, boolean refusesLastResort)
             implements Reply {
-        public Failure(long id, ErrorCode code, String message, boolean imminent) {
-            this(id, code, message, imminent, false);
+        public Failure(long id, ErrorCode code, String message, boolean canWait) {
+            this(id, code, message, canWait, false);
         }
 
         public Failure(long id, ErrorCode code, String message) {

@@ -49,7 +49,7 @@ public final class ReplyCodec {
     private static final int INHERITED_FLAG = 1;
     private static final int CAPPED_VALIDITY_FLAG = 2;
 
-    private static final int IMMINENT_FLAG = 1;
+    private static final int CAN_WAIT_FLAG = 1;
     private static final int REFUSES_LAST_RESORT_FLAG = 2;
 
     private ReplyCodec() {}
@@ -92,7 +92,7 @@ public final class ReplyCodec {
         } else if (reply instanceof Reply.Failure failure) {
             writeString(
                     writeHeader(output, FAILURE, reply).writeByte(failure.code().getNumber()), failure.message());
-            int flags = (failure.imminent() ? IMMINENT_FLAG : 0)
+            int flags = (failure.canWait() ? CAN_WAIT_FLAG : 0)
                     | (failure.refusesLastResort() ? REFUSES_LAST_RESORT_FLAG : 0);
             if (flags != 0) {
                 output.writeByte(flags);
@@ -161,7 +161,7 @@ public final class ReplyCodec {
         String message = readString(input);
         int flags = input.isReadable() ? input.readByte() : 0;
         return new Reply.Failure(
-                id, code, message, (flags & IMMINENT_FLAG) != 0, (flags & REFUSES_LAST_RESORT_FLAG) != 0);
+                id, code, message, (flags & CAN_WAIT_FLAG) != 0, (flags & REFUSES_LAST_RESORT_FLAG) != 0);
     }
 
     private static void writeTrailingFlag(ByteBuf output, boolean flag) {

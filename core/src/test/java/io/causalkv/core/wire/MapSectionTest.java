@@ -6,7 +6,7 @@ import io.causalkv.core.TaggedFields;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
-import io.causalkv.core.map.RegistrarTerm;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -15,52 +15,52 @@ import org.junit.jupiter.api.Test;
 class MapSectionTest {
     private static final ClusterMap MAP = new ClusterMap(7, 6, List.of(), List.of(), List.of(), List.of(), List.of());
     /** The first has a silent majority of which one node is still in the map, and the third is a later term of its site. */
-    private static final List<RegistrarTerm> TERMS = List.of(
-            new RegistrarTerm(0, 0, List.of(0, 1, 7), NodeSet.of(1, 7)),
-            new RegistrarTerm(0, 3, List.of(0)),
-            new RegistrarTerm(0, 5, List.of(8), NodeSet.of(8)),
-            new RegistrarTerm(0, 6, List.of(2)));
+    private static final List<LeaseGrantorTerm> TERMS = List.of(
+            new LeaseGrantorTerm(0, 0, List.of(0, 1, 7), NodeSet.of(1, 7)),
+            new LeaseGrantorTerm(0, 3, List.of(0)),
+            new LeaseGrantorTerm(0, 5, List.of(8), NodeSet.of(8)),
+            new LeaseGrantorTerm(0, 6, List.of(2)));
 
     @Test
-    void keepsTheUninformedRegistrarsOfAMapThatANodeOfFeatureLevel2Forwards() {
-        ClusterMap map = MAP.withProperties(MAP.getProperties().withRegistrarTerms(TERMS));
+    void keepsTheUninformedLeaseGrantorsOfAMapThatANodeOfFeatureLevel2Forwards() {
+        ClusterMap map = MAP.withProperties(MAP.getProperties().withLeaseGrantorTerms(TERMS));
         ByteBuf sent = Unpooled.buffer();
-        MapSection.REGISTRAR_TERMS.writeFields(sent, map);
+        MapSection.LEASE_GRANTOR_TERMS.writeFields(sent, map);
 
         // Such a node decodes this section as a list of terms, and no later section.
-        List<RegistrarTerm> decoded = Fields.readList(
+        List<LeaseGrantorTerm> decoded = Fields.readList(
                 sent,
-                input -> new RegistrarTerm(
+                input -> new LeaseGrantorTerm(
                         Fields.readVarInt(input),
                         Fields.readVarInt(input),
                         Fields.readList(input, Fields::readNodeId)));
         ByteBuf forwarded = Unpooled.buffer();
-        MapSection.REGISTRAR_TERMS.writeFields(
-                forwarded, MAP.withProperties(MAP.getProperties().withRegistrarTerms(decoded)));
+        MapSection.LEASE_GRANTOR_TERMS.writeFields(
+                forwarded, MAP.withProperties(MAP.getProperties().withLeaseGrantorTerms(decoded)));
 
         assertThat(decoded.stream().filter(term -> term.siteId() == 0))
-                .map(RegistrarTerm::firstEpoch)
+                .map(LeaseGrantorTerm::firstEpoch)
                 .containsExactly(0, 3, 5, 6);
-        assertThat(MapSection.REGISTRAR_TERMS
+        assertThat(MapSection.LEASE_GRANTOR_TERMS
                         .readFields(forwarded, MAP)
                         .getProperties()
-                        .registrarTerms())
+                        .leaseGrantorTerms())
                 .isEqualTo(TERMS);
     }
 
     @Test
-    void readsTheUninformedRegistrarsOfAStoredMap() {
+    void readsTheUninformedLeaseGrantorsOfAStoredMap() {
         ByteBuf stored = Unpooled.buffer();
         TERMS.forEach(term -> ContextCodec.writeNodeSet(stored, term.uninformedIds()));
         ClusterMap base = MAP.withProperties(MAP.getProperties()
-                .withRegistrarTerms(TERMS.stream()
+                .withLeaseGrantorTerms(TERMS.stream()
                         .map(term -> term.withUninformedIds(NodeSet.EMPTY))
                         .toList()));
 
-        assertThat(MapSection.UNINFORMED_REGISTRARS
+        assertThat(MapSection.UNINFORMED_LEASE_GRANTORS
                         .readFields(stored, base)
                         .getProperties()
-                        .registrarTerms())
+                        .leaseGrantorTerms())
                 .isEqualTo(TERMS);
     }
 

@@ -146,7 +146,7 @@ class LostShardRestoreTest {
                         List.of()));
             }
             cluster.injectFaults(List.of(Fault.of(FaultAction.WIPE, "site:a"), Fault.of(FaultAction.WIPE, "site:b")));
-            deleteHostRecords(cluster, survivor);
+            deleteSuperblocks(cluster, survivor);
             if (isDamaged) {
                 damageValue(volume, value);
             }
@@ -427,7 +427,7 @@ class LostShardRestoreTest {
             FileTrees.deleteTree(getVolume(cluster, 0));
             FileTrees.deleteTree(getVolume(cluster, 1));
             Files.move(oldCopy, getVolume(cluster, 1));
-            deleteHostRecords(cluster, cluster.getMap().getNode(2));
+            deleteSuperblocks(cluster, cluster.getMap().getNode(2));
             startAndAwaitLoss(cluster);
 
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
@@ -514,7 +514,7 @@ class LostShardRestoreTest {
         }
     }
 
-    private static void deleteHostRecords(LocalCluster cluster, Node node) throws IOException {
+    private static void deleteSuperblocks(LocalCluster cluster, Node node) throws IOException {
         String pattern = ".*/" + NodeConfig.MARKER_DIRECTORY_NAME + "/cluster-.*-node-" + node.id() + "\\b.*";
         try (Stream<Path> files = Files.walk(cluster.getDirectory())) {
             List<Path> records =

@@ -11,8 +11,8 @@ import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.server.NodeContext;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.change.ChangeStepper;
+import io.causalkv.topology.change.LeaseGrantorChanges;
 import io.causalkv.topology.change.LossRisk;
-import io.causalkv.topology.change.RegistrarChanges;
 import io.causalkv.topology.change.Step;
 import io.causalkv.topology.change.Target;
 import io.causalkv.topology.placement.PlacementReport;
@@ -197,8 +197,8 @@ final class Coordinator implements AutoCloseable {
                         "no node with id " + nodeId + " has left the cluster map; 'topology wait' follows a removal");
             }
         }
-        if (nodeIds.intersects(RegistrarChanges.findUnconfirmedNodeIds(state.map()))) {
-            raft.commitState(state.withMap(RegistrarChanges.confirmStopped(state.map(), nodeIds)));
+        if (nodeIds.intersects(LeaseGrantorChanges.findUnconfirmedNodeIds(state.map()))) {
+            raft.commitState(state.withMap(LeaseGrantorChanges.confirmStopped(state.map(), nodeIds)));
             LOGGER.info("event=nodes_confirmed_stopped nodes=\"{}\"", nodeIds);
         }
     }
@@ -275,7 +275,7 @@ final class Coordinator implements AutoCloseable {
                         memberIds,
                         departingIds,
                         voterIds,
-                        RegistrarChanges.streamPolledNodeIds(state.map(), state.target())
+                        LeaseGrantorChanges.streamPolledNodeIds(state.map(), state.target())
                                 .boxed())
                 .flatMap(nodeIds -> nodeIds)
                 .distinct()

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Requests the site's past as a Redis command without a token would, and reads or writes no key. */
 record SiteSessionProbe(NodeContext node) {
-    /** Covers a few round trips to a registrar at another site. */
+    /** Covers a few round trips to a lease grantor at another site. */
     private static final long STATE_TIMEOUT_MILLIS = 1000;
 
     /** Returns the refusal that a command would get, after as long as it would wait. */

@@ -8,7 +8,7 @@ public enum SiteSessionState {
     WRITABLE,
     /** Refuses writes, and serves the reads that it safely can. */
     READ_ONLY,
-    /** Commands wait for the registrars, as they do for a few seconds after a start or a topology change. */
+    /** Commands wait for the lease grantors, as they do for a few seconds after a start or a topology change. */
     WAITING,
     /** Refuses reads and writes. */
     REFUSING;

@@ -1,8 +1,8 @@
 package io.causalkv.monitoring;
 
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.Node;
-import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import io.causalkv.monitoring.ClusterStatus.GroupStatus;
@@ -14,7 +14,7 @@ import io.causalkv.monitoring.NodeSummary.Control;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ShardCondition;
-import io.causalkv.protocol.site.Registrars;
+import io.causalkv.protocol.site.LeaseGrantors;
 import io.causalkv.topology.change.SilentNode;
 import io.causalkv.topology.placement.Availability;
 import io.causalkv.topology.placement.PlacementReport;
@@ -189,7 +189,7 @@ final class StatusBuilder {
 
     /** Returns the empty string if no site's session waits for a removed node. */
     private String describeUnconfirmedNodes() {
-        List<Integer> nodeIds = RegistrarTerm.listUnconfirmedNodeIds(map);
+        List<Integer> nodeIds = LeaseGrantorTerm.listUnconfirmedNodeIds(map);
         return nodeIds.isEmpty()
                 ? ""
                 : " A site refuses Redis commands without a token until 'topology confirm-stopped' names the removed nodes "
@@ -223,7 +223,7 @@ final class StatusBuilder {
                 .orElse(null);
         // At an idle site, the refusal for a missing majority comes later than the probe's timeout.
         return state == SiteSessionState.WAITING
-                        && !Registrars.selectFor(map, site.id())
+                        && !LeaseGrantors.selectFor(map, site.id())
                                 .hasMajority(id -> getState(id) != NodeState.UNREACHABLE)
                 ? SiteSessionState.REFUSING
                 : state;

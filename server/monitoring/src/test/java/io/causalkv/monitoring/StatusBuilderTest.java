@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.Node;
-import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.monitoring.ClusterStatus.GroupStatus;
 import io.causalkv.monitoring.ClusterStatus.Health;
 import io.causalkv.monitoring.NodeSummary.CatchUp;
@@ -109,9 +109,9 @@ class StatusBuilderTest {
     void reportsARemovedNodeWhoseStopIsUnconfirmed() {
         int removedId = 99;
         ClusterMap map = MAP.withProperties(MAP.getProperties()
-                .withRegistrarTerms(List.of(
-                        new RegistrarTerm(0, 0, List.of(removedId), NodeSet.of(removedId)),
-                        new RegistrarTerm(0, 1, List.of(0)))));
+                .withLeaseGrantorTerms(List.of(
+                        new LeaseGrantorTerm(0, 0, List.of(removedId), NodeSet.of(removedId)),
+                        new LeaseGrantorTerm(0, 1, List.of(0)))));
 
         ClusterStatus status = new StatusBuilder(
                         map, createObserver(true, map.getNodes()), summarizeNodes(map, map.getNodes()))
@@ -120,7 +120,7 @@ class StatusBuilderTest {
         assertThat(status.health()).isEqualTo(Health.DEGRADED);
         assertThat(status.explanation()).contains("'topology confirm-stopped' names the removed nodes [99]");
         assertThat(computeHealth(
-                        RegistrarTerm.recordStops(map, NodeSet.of(removedId)), new Control(true, 0, List.of())))
+                        LeaseGrantorTerm.recordStops(map, NodeSet.of(removedId)), new Control(true, 0, List.of())))
                 .isEqualTo(Health.UP);
     }
 

@@ -7,8 +7,8 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.host.HostClock;
-import io.causalkv.protocol.host.HostRecordStore;
 import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.host.SuperblockStore;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.transaction.TransactionCounter;
 import io.causalkv.server.admin.AdminRegistry;
@@ -74,7 +74,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
             ClusterMap initialMap,
             NodeLoop loop,
             NodeStorage storage,
-            @Nullable HostRecordStore hostRecords,
+            @Nullable SuperblockStore superblocks,
             NodeSecurity security,
             Executor blockingExecutor) {
         this.loop = loop;
@@ -107,7 +107,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
                 config.nodeId(),
                 initialMap,
                 config.protocol(),
-                new Host(this, peers, storage.getLog(), storage.getStore(), hostRecords, random, this::recordEvent));
+                new Host(this, peers, storage.getLog(), storage.getStore(), superblocks, random, this::recordEvent));
     }
 
     /** Starts the protocol, whose log has been replayed. */

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Opens a node's volume only as a source of a merge or an export. It has no peers, serves no key, logs nothing and leaves the
- * host record alone, so it can run beside the node itself.
+ * superblock alone, so it can run beside the node itself.
  */
 public final class SalvageServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SalvageServer.class);

@@ -54,11 +54,11 @@ class StartupResponderTest {
         }
     }
 
-    private static boolean isWriteRefused(RawConnection connection, boolean imminent) throws IOException {
+    private static boolean isWriteRefused(RawConnection connection, boolean canWait) throws IOException {
         long timeMicros = ((Reply.NodeState) connection.exchangeMessages(new Request.Ping(1))).timeMicros();
         var write = new Request.Write(2, Key.of("test", "key"), new byte[1], new Version(timeMicros, 1), Context.EMPTY);
         return connection.exchangeMessages(write) instanceof Reply.Failure failure
                 && failure.code() == ErrorCode.ISOLATED
-                && failure.imminent() == imminent;
+                && failure.canWait() == canWait;
     }
 }

@@ -8,7 +8,7 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.model.Entry;
 import io.causalkv.protocol.model.HeldEntry;
 import io.causalkv.protocol.node.LocalNode;
-import io.causalkv.protocol.outage.HandoffRequester;
+import io.causalkv.protocol.outage.DependencyForwarder;
 import io.causalkv.protocol.state.Checkpointer;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayList;
@@ -18,19 +18,19 @@ import java.util.List;
 public final class NodeInspector {
     private final LocalNode node;
     private final FrontierTracker frontier;
-    private final HandoffRequester handoffRequester;
+    private final DependencyForwarder dependencyForwarder;
     private final RecoveryCoordinator recovery;
     private final RequestDispatcher requests;
 
     NodeInspector(
             LocalNode node,
             FrontierTracker frontier,
-            HandoffRequester handoffRequester,
+            DependencyForwarder dependencyForwarder,
             RecoveryCoordinator recovery,
             RequestDispatcher requests) {
         this.node = node;
         this.frontier = frontier;
-        this.handoffRequester = handoffRequester;
+        this.dependencyForwarder = dependencyForwarder;
         this.recovery = recovery;
         this.requests = requests;
     }
@@ -48,7 +48,7 @@ public final class NodeInspector {
                 frontier.getReportingNodes(),
                 node.router().getRelayIdsByPeerId(),
                 node.commits().getBatchAgeMicros(),
-                handoffRequester.getHandoffCount(),
+                dependencyForwarder.getHandoffCount(),
                 requests.countWaitingRequests(),
                 node.state().getReplicas().stream().map(this::describeReplica).toList());
     }

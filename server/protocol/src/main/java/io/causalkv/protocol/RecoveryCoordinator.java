@@ -16,7 +16,7 @@ import io.causalkv.protocol.recovery.GapCloser;
 import io.causalkv.protocol.recovery.LossMonitor;
 import io.causalkv.protocol.recovery.SalvageFinisher;
 import io.causalkv.protocol.recovery.ShardCreator;
-import io.causalkv.protocol.recovery.StreamCollector;
+import io.causalkv.protocol.recovery.StreamRecovery;
 import io.causalkv.protocol.recovery.StreamResumer;
 import io.causalkv.protocol.replication.Streams;
 import io.causalkv.protocol.state.Replica;
@@ -43,7 +43,7 @@ final class RecoveryCoordinator {
     private final LossMonitor losses;
     private final CreationExchange creations;
     private final ShardCreator creator;
-    private final StreamCollector collector;
+    private final StreamRecovery collector;
     private final AntiEntropy antiEntropy;
     private final MergeService merges;
 
@@ -59,7 +59,7 @@ final class RecoveryCoordinator {
         this.frontier = frontier;
         verifier = new DiskVerifier(node, peers, frontier);
         resumer = new StreamResumer(node, peers);
-        gapCloser = new GapCloser(node, peers, dots -> localDelivery.accept(new PeerMessage.HandoffRequest(dots)));
+        gapCloser = new GapCloser(node, peers, dots -> localDelivery.accept(new PeerMessage.ForwardDependencies(dots)));
         changes = new ChangedPartitions(node, peers);
         repair = new RangeRepair(node, peers, changes);
         salvageFinisher = new SalvageFinisher(node, maps, frontier);
@@ -69,7 +69,7 @@ final class RecoveryCoordinator {
         losses = new LossMonitor(node, peers);
         creations = new CreationExchange(node);
         creator = new ShardCreator(node, peers, creations);
-        collector = new StreamCollector(node, peers, losses, repair);
+        collector = new StreamRecovery(node, peers, losses, repair);
         antiEntropy = new AntiEntropy(node);
         merges = new MergeService(new SourceDescriber(node, peers, verifier, losses, repair, catchUp));
         node.state().getRowWatchers().addListener(changes::handleMergedRow);

@@ -133,8 +133,8 @@ final class ConnectionSession {
             Runnable onExecuted,
             Consumer<RespValue> onReply) {
         SiteSession site = server.getSiteSession();
-        Context sitePast = site.findPast(access, minReportNumber);
-        if (sitePast == null) {
+        Context siteContext = site.findPast(access, minReportNumber);
+        if (siteContext == null) {
             site.awaitPast(access, minReportNumber, refusal -> {
                 if (refusal == null) {
                     server.submitTask(
@@ -148,7 +148,7 @@ final class ConnectionSession {
         }
         Context knownPast = access == Access.READ ? site.findPastWithoutBound(minReportNumber) : null;
         Context retainedPast = knownPast == null ? null : knownPast.uniteWith(unsharedPast);
-        var commandState = SessionState.createStable(sitePast.uniteWith(unsharedPast), siteVersionFloor);
+        var commandState = SessionState.createStable(siteContext.uniteWith(unsharedPast), siteVersionFloor);
         state = commandState;
         body.accept(commandState, reply -> {
             long raisedFloor = commandState.getVersionFloor() > siteVersionFloor ? commandState.getVersionFloor() : 0;

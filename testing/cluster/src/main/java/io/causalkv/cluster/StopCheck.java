@@ -7,7 +7,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Site;
 import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.protocol.node.RelayCandidates;
-import io.causalkv.protocol.site.Registrars;
+import io.causalkv.protocol.site.LeaseGrantors;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.topology.placement.Availability;
 import java.util.Map;
@@ -32,11 +32,12 @@ record StopCheck(ClusterMap map, Map<Integer, NodeStatus> statuses) {
             return "too few independent failure groups would be serving";
         }
         for (Site site : map.getSites()) {
-            Registrars registrars = Registrars.selectFor(map, site.id());
+            LeaseGrantors leaseGrantors = LeaseGrantors.selectFor(map, site.id());
             if (remainingIds.stream().anyMatch(id -> map.getNode(id).siteId() == site.id())
-                    && registrars.hasMajority(servingIds::contains)
-                    && !registrars.hasMajority(remainingIds::contains)) {
-                return "the Redis session of site %s would lose the majority of its registrars".formatted(site.name());
+                    && leaseGrantors.hasMajority(servingIds::contains)
+                    && !leaseGrantors.hasMajority(remainingIds::contains)) {
+                return "the Redis session of site %s would lose the majority of its lease grantors"
+                        .formatted(site.name());
             }
         }
         for (int sourceId : remainingIds.stream().toArray()) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
-import io.causalkv.protocol.site.Registrars;
+import io.causalkv.protocol.site.LeaseGrantors;
 import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.topology.NodeAddress;
@@ -52,17 +52,17 @@ class StopCheckTest {
     }
 
     @Test
-    void keepsTheMajorityOfTheRegistrarsOfASiteThatGoesOnServing() {
+    void keepsTheMajorityOfTheLeaseGrantorsOfASiteThatGoesOnServing() {
         ClusterMap map = createMap("a: , b: , c: , d: ", "replicas: 4", 2);
-        NodeSet registrarIds = Registrars.selectFor(map, 0).nodeIds();
-        int[] ownIds = registrarIds.stream()
+        NodeSet leaseGrantorIds = LeaseGrantors.selectFor(map, 0).nodeIds();
+        int[] ownIds = leaseGrantorIds.stream()
                 .filter(id -> map.getNode(id).siteId() == 0)
                 .toArray();
         var statuses = new HashMap<>(createCheck(map, 8, Map.of()).statuses());
         assertThat(new StopCheck(map, statuses).findProblem(NodeSet.of(ownIds[0])))
                 .isNull();
 
-        registrarIds.subtract(NodeSet.of(ownIds)).stream().forEach(statuses::remove);
+        leaseGrantorIds.subtract(NodeSet.of(ownIds)).stream().forEach(statuses::remove);
 
         assertThat(new StopCheck(map, statuses).findProblem(NodeSet.of(ownIds[0])))
                 .contains("the Redis session of site a");

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A clone of the directories of node 0 runs elsewhere, and the untouched original then starts again, so its host confirms its
- * records. Node 0 is the only registrar of its site, and its only shard is on nodes 0, 1 and 2.
+ * records. Node 0 is the only lease grantor of its site, and its only shard is on nodes 0, 1 and 2.
  */
 class ClonedContainerTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
@@ -28,38 +28,38 @@ class ClonedContainerTest {
 
     @BeforeEach
     void stopOriginal() {
-        assertThat(hasSitePast()).isTrue();
+        assertThat(hasSiteContext()).isTrue();
         cluster.runFor(3 * SECOND);
         node.killNode();
         node.takeBackup();
     }
 
     @Test
-    void keepsTheSitePastIfNoCloneHasRun() {
+    void keepsTheSiteContextIfNoCloneHasRun() {
         cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 1, 2);
         cluster.runFor(8 * SECOND);
         node.startNode();
         cluster.runFor(8 * SECOND);
 
-        assertThat(hasSitePast()).isTrue();
+        assertThat(hasSiteContext()).isTrue();
     }
 
     @Test
-    void discardsTheSitePastIfARunningPeerHasHeardTheClone() {
+    void discardsTheSiteContextIfARunningPeerHasHeardTheClone() {
         cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 1);
         startClone();
         startOriginal();
 
-        assertThat(hasSitePast()).isFalse();
+        assertThat(hasSiteContext()).isFalse();
     }
 
     @Test
-    void discardsTheSitePastIfOnlyTheFrontierExposesTheClone() {
+    void discardsTheSiteContextIfOnlyTheFrontierExposesTheClone() {
         cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 1, 2);
         startClone();
         startOriginal();
 
-        assertThat(hasSitePast()).isFalse();
+        assertThat(hasSiteContext()).isFalse();
     }
 
     /** The running nodes have the same state and inputs as without the clone, so only the token has evidence. */
@@ -73,7 +73,7 @@ class ClonedContainerTest {
         cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 1, 5);
         startOriginal();
 
-        assertThat(hasSitePast()).isTrue();
+        assertThat(hasSiteContext()).isTrue();
         assertThat(cluster.sendGet(0, KEY, token, Request.ReadMode.LATEST)).isInstanceOf(Reply.Failure.class);
         assertThat(cluster.sendGet(2, KEY, token, Request.ReadMode.LATEST)).isInstanceOf(Reply.Failure.class);
     }
@@ -92,7 +92,7 @@ class ClonedContainerTest {
     }
 
     /** A write needs the recovered past. Without it, a read gets a bound that covers the clone's period. */
-    private boolean hasSitePast() {
+    private boolean hasSiteContext() {
         SiteSession session = node.getProtocol().getSiteSession();
         var hasPast = new CompletableFuture<Boolean>();
         node.runAction(_ -> session.awaitPast(

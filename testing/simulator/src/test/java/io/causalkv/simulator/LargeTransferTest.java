@@ -136,7 +136,7 @@ final class LargeTransferTest {
 
         assertThat(cluster.getDiagnostics(2).replicas())
                 .flatMap(replica -> replica.status().streams())
-                .allSatisfy(stream -> assertThat(cluster.getCluster().getTrueTimeMicros() - stream.complete())
+                .allSatisfy(stream -> assertThat(cluster.getCluster().getTrueTimeMicros() - stream.decidedThrough())
                         .isLessThan(200 * MILLISECOND));
         assertThat(cluster.getCount("event.catch_up_started")).isLessThan(10);
     }

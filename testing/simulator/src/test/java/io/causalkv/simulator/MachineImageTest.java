@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node reboots, or an image of its volume and host record is restored without a reboot. Shard 0 is on nodes 0, 1 and 2. */
+/** A node reboots, or an image of its volume and superblock is restored without a reboot. Shard 0 is on nodes 0, 1 and 2. */
 class MachineImageTest {
     private static final ClusterMap MAP = ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 3, 4)));
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
@@ -132,7 +132,7 @@ class MachineImageTest {
         } else {
             cluster.getNode(0).takeBackupWithoutReboot();
         }
-        var handoff = new PeerMessage.HandoffRequest(done.context().getDots());
+        var handoff = new PeerMessage.ForwardDependencies(done.context().getDots());
         cluster.getNode(0).runAction(protocol -> protocol.handleMessage(5, handoff));
         cluster.runFor(100 * MILLISECOND);
         // The token of a session whose dot a frontier at node 5 has replaced by the position of the requirement.

@@ -167,7 +167,7 @@ class MoveTest {
                 .flatMap(replica -> replica.status().streams())
                 .filteredOn(stream -> stream.origin() == departingId)
                 .isNotEmpty()
-                .allMatch(stream -> stream.complete() == Watermarks.SEALED);
+                .allMatch(stream -> stream.decidedThrough() == Watermarks.SEALED);
         cluster.getCluster().setFilter(MessageFilter.NONE);
         completeChange();
     }

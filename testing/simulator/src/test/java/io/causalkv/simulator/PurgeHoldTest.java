@@ -308,7 +308,7 @@ class PurgeHoldTest {
                         ? new PeerMessage.Status(
                                 status.epoch(),
                                 status.clusterTimeMicros(),
-                                status.timeOriginMicros(),
+                                status.clockEpochMicros(),
                                 status.wallClockMicros(),
                                 status.incarnation(),
                                 status.echoedIncarnation(),

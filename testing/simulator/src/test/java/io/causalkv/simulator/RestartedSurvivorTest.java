@@ -26,7 +26,7 @@ class RestartedSurvivorTest {
         assertThat(cluster.sendRequest(0, cluster.createPut(KEY)))
                 .isInstanceOfSatisfying(Reply.Failure.class, refusal -> {
                     assertThat(refusal.code()).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
-                    assertThat(refusal.imminent()).isFalse();
+                    assertThat(refusal.canWait()).isFalse();
                 });
         long startMicros = cluster.getDiagnostics(3).timeMicros();
         assertThat(session.getPutRefusal(KEY).code()).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);

@@ -8,7 +8,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
-import io.causalkv.protocol.site.Registrars;
+import io.causalkv.protocol.site.LeaseGrantors;
 import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.protocol.site.SiteSession.Access;
 import io.causalkv.simulator.scenario.Fault.Direction;
@@ -63,9 +63,10 @@ class SiteSessionQuorumTest {
 
     /** Nodes 5 and 11 confirm. While node 5 is suspended, node 11 recovers from the other three, before the report reaches node 17. */
     @Test
-    void countsNoConfirmationThatARegistrarLostDuringASuspension() {
+    void countsNoConfirmationThatALeaseGrantorLostDuringASuspension() {
         startCluster(3, 5);
-        assertThat(Registrars.selectFor(cluster.getCluster().getMap(), SITE_ID).getMajorityCount())
+        assertThat(LeaseGrantors.selectFor(cluster.getCluster().getMap(), SITE_ID)
+                        .getMajorityCount())
                 .isEqualTo(3);
         cluster.cutLinks(
                 60 * SECOND,

@@ -38,7 +38,7 @@ class SkippedRangeBoundsTest {
         assertThat(writer.getRefusal(KEY).code()).isEqualTo(ErrorCode.DATA_LOST);
     }
 
-    /** With {@code restartsTime}, the lost period has its own time origin, which a partitioned node could still bring. */
+    /** With {@code restartsTime}, the lost period has its own clock epoch, which a partitioned node could still bring. */
     @ParameterizedTest
     @CsvSource({"false,false,DATA_LOST", "true,false,DATA_LOST", "false,true,REPLICA_BEHIND", "true,true,REPLICA_BEHIND"
     })

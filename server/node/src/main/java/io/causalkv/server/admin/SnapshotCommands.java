@@ -73,7 +73,9 @@ public final class SnapshotCommands {
 
     private static long computeCompletePosition(ReplicaStatus status) {
         return status.isWholeCopy()
-                ? status.streams().stream().mapToLong(Watermarks::complete).reduce(Watermarks.SEALED, Math::min)
+                ? status.streams().stream()
+                        .mapToLong(Watermarks::decidedThrough)
+                        .reduce(Watermarks.SEALED, Math::min)
                 : -1;
     }
 

@@ -12,7 +12,7 @@ public final class EmulatedReboot {
 
     /** Removes all evidence that the machine of the stopped node has kept running. */
     public static void rebootMachine(NodeConfig config, ClusterMap map) throws IOException {
-        Path counterFile = HostRecordFile.getCounterPath(new FirstStartMarker(config, map).getFile());
+        Path counterFile = SuperblockFile.getCounterPath(new FirstStartMarker(config, map).getFile());
         if (Files.exists(counterFile)) {
             WriteStamp.invalidateStamps(counterFile);
         }
@@ -20,7 +20,7 @@ public final class EmulatedReboot {
             Path path = volatileFile.getPath();
             if (path != null) {
                 Files.deleteIfExists(path);
-                Files.deleteIfExists(HostRecordFile.getTimePath(path));
+                Files.deleteIfExists(SuperblockFile.getTimePath(path));
             }
         }
     }

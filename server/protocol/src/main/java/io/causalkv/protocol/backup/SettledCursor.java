@@ -42,7 +42,7 @@ public record SettledCursor(long position, List<LaggingStream> laggingStreams, l
         return state.getHolds().listHolds().stream()
                 .filter(PurgeHold::isIngestion)
                 .mapToLong(PurgeHold::maxTimestamp)
-                .reduce(Math.max(lossPosition, state.getTimeOriginMicros()), Math::max);
+                .reduce(Math.max(lossPosition, state.getClockEpochMicros()), Math::max);
     }
 
     /** Returns the position above which {@code replica} has all rows that the reader lacks. */

@@ -54,11 +54,12 @@ record ConsensusGroup(LocalNode node, PeerMonitor peers, Replica replica, List<I
         return watermarks.stream().allMatch(theirs -> {
             OriginStream stream = replica.findStream(theirs.origin());
             return stream != null
-                    && stream.getComplete() >= theirs.complete()
+                    && stream.getDecidedThrough() >= theirs.decidedThrough()
                     && !GapMerge.hasUnmergedEntries(stream.getWatermarks(), peerId, theirs)
                     // Closing a gap commits its writes.
                     && stream.getGaps().stream()
-                            .noneMatch(gap -> gap.end() <= theirs.complete() && theirs.findGap(gap.end()) == null);
+                            .noneMatch(
+                                    gap -> gap.end() <= theirs.decidedThrough() && theirs.findGap(gap.end()) == null);
         });
     }
 

@@ -214,11 +214,11 @@ public final class Leadership {
 
     private boolean isCommittedAtQuorum(long position) {
         int nodeId = group.node().id();
-        return Objects.requireNonNull(getReplica().findStream(nodeId)).getComplete() >= position
+        return Objects.requireNonNull(getReplica().findStream(nodeId)).getDecidedThrough() >= position
                 && group.hasQuorumWith(peerId -> {
                     ReplicaStatus status = group.peers().findLatestStatus(peerId, getReplica());
                     Watermarks theirs = status == null || !status.initialized() ? null : status.findStream(nodeId);
-                    return theirs != null && theirs.complete() >= position && !theirs.isInsideGap(position);
+                    return theirs != null && theirs.decidedThrough() >= position && !theirs.isInsideGap(position);
                 });
     }
 }

@@ -9,7 +9,7 @@ import io.causalkv.protocol.model.ShardLoss;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerRouter;
 import io.causalkv.protocol.recovery.LossMonitor;
-import io.causalkv.protocol.recovery.StreamCollector;
+import io.causalkv.protocol.recovery.StreamRecovery;
 import io.causalkv.protocol.state.Replica;
 import java.util.List;
 import java.util.function.Supplier;
@@ -302,7 +302,7 @@ final class ShardConsensus {
     private void startElection() {
         long floor = Math.max(
                 Math.max(getHighestBallot().position(), replica.getLoss().acceptedThrough()),
-                StreamCollector.computeOwnPositionBound(node));
+                StreamRecovery.computeOwnPositionBound(node));
         election = new Election(group, new Ballot(node.clock().peekPosition(floor), node.id()));
         electionStartMicros = node.getMonotonicMicros();
         highestBallot = election.getBallot();

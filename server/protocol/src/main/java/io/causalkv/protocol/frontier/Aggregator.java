@@ -156,7 +156,7 @@ final class Aggregator {
 
     private SiteSummary summarizeReports() {
         List<Holdings> reports =
-                Expiry.selectCurrent(node, reportsByNodeId.values(), HeardReport::heardAtMicros).stream()
+                FailureDetector.selectCurrent(node, reportsByNodeId.values(), HeardReport::heardAtMicros).stream()
                         .map(HeardReport::holdings)
                         .toList();
         return new SiteSummary(

@@ -83,7 +83,7 @@ final class Reporter {
             if (own != null && replica.getSelf().isServing()) {
                 hasReplica = true;
                 hasBoundingReplica |= draft.addReplica(replica, own);
-                ownComplete = Math.min(ownComplete, own.getComplete());
+                ownComplete = Math.min(ownComplete, own.getDecidedThrough());
             }
         }
 
@@ -180,7 +180,7 @@ final class Reporter {
             if (isPassed(replica, maxStallMicros)) {
                 boolean isOwnStalled = replica.isSuspended()
                         || replica.isCollecting()
-                        || nowMicros - own.getComplete() > node.getTimeoutMicros();
+                        || nowMicros - own.getDecidedThrough() > node.getTimeoutMicros();
                 lags.put(
                         shardId,
                         new ReplicaLag(node.id(), shardId, true, isOwnStalled ? NodeSet.of(node.id()) : NodeSet.EMPTY));
@@ -226,9 +226,9 @@ final class Reporter {
                 return;
             }
             if (isAwaited(replica, node.id())) {
-                timestamp = Math.min(timestamp, own.getComplete());
+                timestamp = Math.min(timestamp, own.getDecidedThrough());
             } else {
-                caps.add(new Cap(own.getComplete(), NodeSet.of(node.id())));
+                caps.add(new Cap(own.getDecidedThrough(), NodeSet.of(node.id())));
             }
         }
 

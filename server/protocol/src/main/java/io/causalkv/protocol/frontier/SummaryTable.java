@@ -66,7 +66,7 @@ final class SummaryTable {
                 candidates.add(heard);
             }
         }
-        current = Expiry.selectCurrent(node, candidates, heard -> heard.heardAtMicros);
+        current = FailureDetector.selectCurrent(node, candidates, heard -> heard.heardAtMicros);
     }
 
     List<Holdings> listHoldings() {

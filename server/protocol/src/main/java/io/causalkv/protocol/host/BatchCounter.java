@@ -1,6 +1,6 @@
 package io.causalkv.protocol.host;
 
-import static io.causalkv.protocol.host.HostRecord.NO_DISK;
+import static io.causalkv.protocol.host.Superblock.NO_DISK;
 
 /**
  * How far the node has used its disks, kept outside the data volume. A log whose {@link DurableLog#getSequence

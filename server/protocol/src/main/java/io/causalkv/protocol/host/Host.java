@@ -16,6 +16,6 @@ public record Host(
         PeerNetwork network,
         DurableLog log,
         VersionStore store,
-        @Nullable HostRecordStore records,
+        @Nullable SuperblockStore records,
         RandomGenerator random,
         Consumer<NodeEvent> events) {}

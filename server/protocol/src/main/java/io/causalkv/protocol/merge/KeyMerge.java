@@ -158,7 +158,7 @@ public final class KeyMerge {
     private boolean isSkippedByMember(SourceRow entry, List<List<SourceRow>> rowsBySource) {
         return IntStream.range(0, memberCount).anyMatch(index -> {
             Watermarks stream = getStatus(index).findStream(entry.origin());
-            return (stream == null || stream.complete() >= entry.row().position())
+            return (stream == null || stream.decidedThrough() >= entry.row().position())
                     && !holdsVersion(index, rowsBySource.get(index), entry.row());
         });
     }

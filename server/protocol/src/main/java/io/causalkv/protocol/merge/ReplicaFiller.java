@@ -50,7 +50,7 @@ record ReplicaFiller(LocalNode node, LossMonitor losses, Replica replica) {
     }
 
     /**
-     * The host record must first name this disk as the primary. Any other volume of the node then counts as rolled back, so
+     * The superblock must first name this disk as the primary. Any other volume of the node then counts as rolled back, so
      * it serves nothing before a peer has told it of the acceptance.
      */
     private boolean tryPrepare(long timeMicros) {

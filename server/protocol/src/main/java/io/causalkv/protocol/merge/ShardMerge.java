@@ -197,7 +197,7 @@ public final class ShardMerge {
             return continueWith(() -> group.changeMembers(_ -> new MergeRequest.Prepare(timeMicros))
                     .mapResult(status -> switch (status) {
                         case DONE -> continueWith(() -> onPrepared.apply(timeMicros));
-                        case BUSY -> waitOrFail("a member cannot save its host record");
+                        case BUSY -> waitOrFail("a member cannot save its superblock");
                         case OUTDATED -> continueWith(this::inspectSources);
                     }));
         });

@@ -9,7 +9,7 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.recovery.LossMonitor;
-import io.causalkv.protocol.recovery.StreamCollector;
+import io.causalkv.protocol.recovery.StreamRecovery;
 import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.transfer.CatchUp;
@@ -66,7 +66,7 @@ public record SourceDescriber(
         int shardId = replica.getShard().id();
         long minAcceptanceMicros = LongStream.of(
                         node.clock().getTimeMicros(),
-                        StreamCollector.computeOwnPositionBound(node),
+                        StreamRecovery.computeOwnPositionBound(node),
                         losses.getCurrentLoss(replica).getEndPosition(),
                         replica.getLoss().acceptedThrough() + 1,
                         replica.getLoss().filledThrough() + 1)

@@ -11,19 +11,19 @@ import io.netty.buffer.ByteBuf;
  * this tells its tokens from those of its predecessor.
  *
  * @param founderId the node that created the shard. No stream of it was open before
- * @param timeOriginMicros that node's time origin then
+ * @param clockEpochMicros that node's clock epoch then
  */
-public record ClusterCreation(int founderId, long timeOriginMicros) implements LogRecord {
+public record ClusterCreation(int founderId, long clockEpochMicros) implements LogRecord {
     /** That of a node that knows of none, as in a cluster that an earlier release has created. */
     public static final ClusterCreation UNKNOWN = new ClusterCreation(0, 0);
 
-    /** Positions and time origins up to this are markers, not times. */
-    private static final long MAX_MARKER = Stamp.OLDEST.timeOriginMicros() + 1;
-    /** Nodes that start together choose time origins within this interval. */
+    /** Positions and clock epochs up to this are markers, not times. */
+    private static final long MAX_MARKER = Stamp.OLDEST.clockEpochMicros() + 1;
+    /** Nodes that start together choose clock epochs within this interval. */
     private static final long MAX_ORIGIN_SPREAD_MICROS = 3_000_000;
 
     public boolean isEarlierThan(ClusterCreation other) {
-        return !equals(UNKNOWN) && (other.equals(UNKNOWN) || timeOriginMicros < other.timeOriginMicros);
+        return !equals(UNKNOWN) && (other.equals(UNKNOWN) || clockEpochMicros < other.clockEpochMicros);
     }
 
     /** Returns whether {@code context}, or one that was merged into it, covers writes from before this creation. */
@@ -40,15 +40,15 @@ public record ClusterCreation(int founderId, long timeOriginMicros) implements L
 
     /** The stamp decides if wall clocks that were behind have put this creation below the positions of the predecessor. */
     private boolean isPrecededBy(Stamp stamp, long maxPosition) {
-        long originMicros = stamp.timeOriginMicros();
-        return originMicros < timeOriginMicros
-                && ((MAX_MARKER < maxPosition && maxPosition < timeOriginMicros)
-                        || (MAX_MARKER < originMicros && originMicros < timeOriginMicros - MAX_ORIGIN_SPREAD_MICROS));
+        long originMicros = stamp.clockEpochMicros();
+        return originMicros < clockEpochMicros
+                && ((MAX_MARKER < maxPosition && maxPosition < clockEpochMicros)
+                        || (MAX_MARKER < originMicros && originMicros < clockEpochMicros - MAX_ORIGIN_SPREAD_MICROS));
     }
 
     static void writeCreation(ByteBuf output, ClusterCreation creation) {
         Fields.writeVarLong(output, creation.founderId);
-        output.writeLong(creation.timeOriginMicros);
+        output.writeLong(creation.clockEpochMicros);
     }
 
     static ClusterCreation readCreation(ByteBuf input) {

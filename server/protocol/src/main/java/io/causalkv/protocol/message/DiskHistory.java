@@ -8,10 +8,10 @@ import java.util.List;
  * What a disk records about itself. Each such record replaces the previous one.
  *
  * @param diskId a random nonzero number, drawn when a node first uses the disk
- * @param timeOriginMicros the latest time origin under which the node has logged positions
+ * @param clockEpochMicros the latest clock epoch under which the node has logged positions
  * @param joins the current memberships that the node learned of while it used this disk
  */
-public record DiskHistory(long diskId, long timeOriginMicros, List<Join> joins) implements LogRecord {
+public record DiskHistory(long diskId, long clockEpochMicros, List<Join> joins) implements LogRecord {
     /** That of an empty disk, and of one from log format 1. */
     public static final DiskHistory NONE = new DiskHistory(0, 0, List.of());
 
@@ -19,7 +19,7 @@ public record DiskHistory(long diskId, long timeOriginMicros, List<Join> joins) 
     public record Join(int joinEpoch, long timeMicros) {}
 
     static void writeHistory(ByteBuf output, DiskHistory history) {
-        output.writeLong(history.diskId).writeLong(history.timeOriginMicros);
+        output.writeLong(history.diskId).writeLong(history.clockEpochMicros);
         Fields.writeList(
                 output,
                 history.joins,

@@ -8,7 +8,7 @@ import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
-/** A message between the lease holders and the registrars of one site's session. Any may be lost or overtaken. */
+/** A message between the lease holders and the lease grantors of one site's session. Any may be lost or overtaken. */
 public sealed interface SiteSessionMessage {
     /**
      * From a holder at feature level 4: requests or renews a lease, adds {@code past} to the session, and acknowledges a round.
@@ -25,7 +25,7 @@ public sealed interface SiteSessionMessage {
     record NumberedReport(long holderId, long number, long sequence, Context past) implements SiteSessionMessage {}
 
     /**
-     * From a registrar: answers a report, or announces a round or a confirmation.
+     * From a lease grantor: answers a report, or announces a round or a confirmation.
      *
      * @param incarnation a random number; within one incarnation, the past of a round covers those of earlier rounds
      * @param reportTag the {@code number} of the newest report, or the {@code sentAtMicros} from which the lease runs
@@ -44,13 +44,13 @@ public sealed interface SiteSessionMessage {
             @Nullable Context lostPastBound)
             implements SiteSessionMessage {}
 
-    /** From a registrar that expects to answer soon, after its recovery. */
+    /** From a lease grantor that expects to answer soon, after its recovery. */
     record Recovering() implements SiteSessionMessage {}
 
     /** From a holder: it no longer uses any grant of {@code holderId}. */
     record Release(long holderId) implements SiteSessionMessage {}
 
-    /** From a recovering registrar: asks for what the addressee knows of the session. */
+    /** From a recovering lease grantor: asks for what the addressee knows of the session. */
     record PastRequest(long requestId) implements SiteSessionMessage {}
 
     /**

@@ -8,7 +8,7 @@ import java.util.List;
  * The writes of one or more transactions on one partition, which become one stream entry.
  *
  * @param id unique among the decisions of a register
- * @param readPosition the leader's lowest {@code complete} watermark when it read the base versions
+ * @param readPosition the leader's lowest {@code decidedThrough} watermark when it read the base versions
  * @param items in ascending key order, up to {@link #MAX_ITEMS} and the bytes of an atomic batch
  */
 public record Decision(long id, long readPosition, List<WriteItem> items, Context dependencies) {

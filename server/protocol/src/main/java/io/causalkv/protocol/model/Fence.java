@@ -19,7 +19,7 @@ public record Fence(int origin, long acknowledged, long withheld, long promised,
     }
 
     /** Returns the position up to which a replica with this fence and these watermarks counts as a second copy. */
-    public long computeAcknowledgedPosition(long received, long complete) {
-        return complete >= withheld ? received : acknowledged;
+    public long computeAcknowledgedPosition(long received, long decidedThrough) {
+        return decidedThrough >= withheld ? received : acknowledged;
     }
 }

@@ -7,29 +7,30 @@ import org.jspecify.annotations.Nullable;
  * A replica's progress in one stream.
  *
  * @param received the replica has received every entry at or below this position
- * @param complete it also knows the decision of every entry at or below this position; at most {@code received}
+ * @param decidedThrough it also knows the decision of every entry at or below this position; at most {@code received}
  * @param gaps the positions that the watermarks may not cover, in ascending order; almost always empty
  */
-public record Watermarks(int origin, long received, long complete, List<StreamGap> gaps) {
+public record Watermarks(int origin, long received, long decidedThrough, List<StreamGap> gaps) {
     /** Both watermarks of a stream that has ended for good. */
     public static final long SEALED = Long.MAX_VALUE;
 
-    public Watermarks(int origin, long received, long complete) {
-        this(origin, received, complete, List.of());
+    public Watermarks(int origin, long received, long decidedThrough) {
+        this(origin, received, decidedThrough, List.of());
     }
 
     /** Returns the higher of each watermark, with no gaps. */
     public Watermarks uniteWith(Watermarks other) {
-        return new Watermarks(origin, Math.max(received, other.received), Math.max(complete, other.complete));
+        return new Watermarks(
+                origin, Math.max(received, other.received), Math.max(decidedThrough, other.decidedThrough));
     }
 
     /** Returns whether neither watermark of {@code other} is higher. */
     public boolean includes(Watermarks other) {
-        return received >= other.received && complete >= other.complete;
+        return received >= other.received && decidedThrough >= other.decidedThrough;
     }
 
     public Watermarks withGaps(List<StreamGap> newGaps) {
-        return newGaps.isEmpty() && gaps.isEmpty() ? this : new Watermarks(origin, received, complete, newGaps);
+        return newGaps.isEmpty() && gaps.isEmpty() ? this : new Watermarks(origin, received, decidedThrough, newGaps);
     }
 
     public @Nullable StreamGap findGap(long end) {
@@ -40,8 +41,8 @@ public record Watermarks(int origin, long received, long complete, List<StreamGa
         return gaps.stream().anyMatch(gap -> gap.containsPosition(position));
     }
 
-    /** Returns {@code complete}, or the lowest start of a gap. */
+    /** Returns {@code decidedThrough}, or the lowest start of a gap. */
     public long getGaplessComplete() {
-        return StreamGap.lowerToGapStart(complete, gaps);
+        return StreamGap.lowerToGapStart(decidedThrough, gaps);
     }
 }

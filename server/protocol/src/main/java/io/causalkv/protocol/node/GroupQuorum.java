@@ -2,8 +2,8 @@ package io.causalkv.protocol.node;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.Node;
-import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.core.map.Site;
 import java.util.BitSet;
 import java.util.List;
@@ -29,9 +29,9 @@ public final class GroupQuorum {
      */
     public static GroupQuorum createForCluster(ClusterMap map) {
         NodeSet participantIds = map.findParticipantIds();
-        Set<Integer> changedSiteIds = map.getProperties().registrarTerms().stream()
+        Set<Integer> changedSiteIds = map.getProperties().leaseGrantorTerms().stream()
                 .filter(term -> term.firstEpoch() > 0)
-                .map(RegistrarTerm::siteId)
+                .map(LeaseGrantorTerm::siteId)
                 .collect(Collectors.toSet());
         return new GroupQuorum(
                 map,

@@ -15,7 +15,7 @@ public final class RebootFlag {
     public static boolean appliesTo(LocalNode node, Replica replica) {
         OriginStream own = replica.isSuspended() ? replica.findStream(node.id()) : null;
         return own != null
-                && own.getComplete() <= node.disk().getUnverifiedTimeMicros()
+                && own.getDecidedThrough() <= node.disk().getUnverifiedTimeMicros()
                 && FeatureLevels.hasLevel5(node.getMap());
     }
 

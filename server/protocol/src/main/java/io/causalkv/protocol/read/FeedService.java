@@ -92,7 +92,7 @@ public final class FeedService {
                 return refusal;
             }
             if (!replica.hasAllRows()) {
-                return Guard.refuseMissingRows(node, replica);
+                return ReadPrecondition.refuseMissingRows(node, replica);
             }
             ShardCursor cursor = request.cursor();
             if (!getRetention().isEnabled()) {

@@ -26,7 +26,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transaction's read: the newest committed version of each key, whether or not the {@link Gate} would show it (C3). It is
+ * A transaction's read: the newest committed version of each key, whether or not the {@link VersionSelector} would show it (C3). It is
  * valid only within the event that creates it.
  */
 public final class LatestRead {
@@ -96,10 +96,10 @@ public final class LatestRead {
             return refusal;
         }
         if (replica.getMissingRows().ranges().contains(key.getLocator())) {
-            return Guard.refuseMissingRows(node, replica);
+            return ReadPrecondition.refuseMissingRows(node, replica);
         }
         MissingWrites missing =
-                Guard.findMissingWrites(node, replica, context, key.getLocator(), PARTITION_MASK, false);
+                ReadPrecondition.findMissingWrites(node, replica, context, key.getLocator(), PARTITION_MASK, false);
         for (int index = 0; index < context.getDotCount(); index++) {
             if (namesUnreadWrite(context.getDot(index))) {
                 missing = MissingWrites.addDot(missing, context.getDot(index), true);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * tombstones than fit the page, is reported as undetermined, and the client scans it.
  */
 public final class PartitionLister {
-    /** As the mask of {@link Guard#findMissingWrites}, matches every locator. */
+    /** As the mask of {@link ReadPrecondition#findMissingWrites}, matches every locator. */
     private static final long ANY_LOCATOR = 0;
 
     private final LocalNode node;
@@ -94,13 +94,13 @@ public final class PartitionLister {
                 return refusal;
             }
             if (!replica.getMissingRows().ranges().intersectWith(ranges).isEmpty()) {
-                return Guard.refuseMissingRows(node, replica);
+                return ReadPrecondition.refuseMissingRows(node, replica);
             }
             // Witnesses list missed writes by partition, which helps only a read that knows its keys.
             if (replica.findStreamBehind(context.uniteWith(node.state().getFrontier())) != null) {
                 return Refusal.of(ErrorCode.REPLICA_BEHIND, "node " + node.id() + " has missed writes of the shard");
             }
-            MissingWrites missing = Guard.findMissingWrites(
+            MissingWrites missing = ReadPrecondition.findMissingWrites(
                     node, replica, context, request.key().getLocator(), ANY_LOCATOR, request.lastResort());
             if (missing == null) {
                 return null;

@@ -95,8 +95,8 @@ public final class PauseVerifier {
     private boolean haveAllPassedBarrier(Replica replica) {
         OriginStream own = Objects.requireNonNull(replica.findStream(node.id()));
         Collection<ReplicaStatus> statuses = peers.collectKnownStatuses(replica).values();
-        RequirementBarrier barrier = RequirementBarrier.computeBarrier(statuses, node.id(), resumedAtMicros);
-        return own.getComplete() < own.getReceived()
+        MarkerBarrier barrier = MarkerBarrier.computeBarrier(statuses, node.id(), resumedAtMicros);
+        return own.getDecidedThrough() < own.getReceived()
                 || statuses.stream().anyMatch(ReplicaStatus::collecting)
                 || statuses.stream().allMatch(status -> barrier.isPassedBy(status, Watermarks::getGaplessComplete));
     }

@@ -95,7 +95,7 @@ final class SkippedRanges {
                         gap.held(),
                         range.end(),
                         false,
-                        range.timeOriginMicros(),
+                        range.clockEpochMicros(),
                         range.rangeEpoch(),
                         range.ignoresLimits()))
                 .map(range -> new GapTable.OriginGaps(origin, 0, List.of(), List.of(range)))
@@ -196,7 +196,7 @@ final class SkippedRanges {
                 maxLimit,
                 gap.end(),
                 false,
-                gap.timeOriginMicros(),
+                gap.clockEpochMicros(),
                 shard.rangeEpoch(),
                 ignoresLimits);
         return new GapTable.OriginGaps(origin, 0, List.of(), List.of(range));

@@ -30,7 +30,7 @@ final class LostWriteCheck {
     /**
      * The context depends on {@code range}.
      *
-     * @param dot null if its time origin is one that this node may still log. The session then keeps that origin instead
+     * @param dot null if its clock epoch is one that this node may still log. The session then keeps that origin instead
      */
     private record Evidence(GapTable.Range range, @Nullable Dot dot) {}
 
@@ -94,7 +94,7 @@ final class LostWriteCheck {
         return evidence.dot != null
                 ? Refusal.of(ErrorCode.DATA_LOST, "the session depends on" + cause)
                 : Refusal.of(
-                        ErrorCode.REPLICA_BEHIND, "the session has an unknown time origin, and may depend on" + cause);
+                        ErrorCode.REPLICA_BEHIND, "the session has an unknown clock epoch, and may depend on" + cause);
     }
 
     private static @Nullable Key findReadKey(Request request) {
@@ -160,13 +160,13 @@ final class LostWriteCheck {
     /** If time has restarted inside the range, the lost period can extend above it. Only a stamp tells its positions from later ones. */
     private @Nullable Evidence findReusedTimeEvidence(OriginRange entry) {
         GapTable.Range range = entry.range();
-        if (range.timeOriginMicros() <= range.start() || context.getMaxPosition() < range.end()) {
+        if (range.clockEpochMicros() <= range.start() || context.getMaxPosition() < range.end()) {
             return null;
         }
-        // The operands ascend by their time origins, so one that gives a dot comes first.
+        // The operands ascend by their clock epochs, so one that gives a dot comes first.
         for (Provenance.Operand operand : context.listOperands()) {
             if (mayBeFromLostPeriod(operand.stamp(), range) && exceedsRange(operand, entry)) {
-                boolean mayStillBeLogged = operand.stamp().timeOriginMicros() > state.getTimeOriginMicros();
+                boolean mayStillBeLogged = operand.stamp().clockEpochMicros() > state.getClockEpochMicros();
                 return new Evidence(range, mayStillBeLogged ? null : createEvidenceDot(entry, range.end()));
             }
         }
@@ -175,11 +175,11 @@ final class LostWriteCheck {
 
     /** A node that issues positions above {@code range} again knows it. But the lost period can have had gaps with higher ends. */
     private boolean mayBeFromLostPeriod(Stamp stamp, GapTable.Range range) {
-        long originMicros = stamp.timeOriginMicros();
-        return originMicros > Stamp.OLDEST.timeOriginMicros()
-                && originMicros != range.timeOriginMicros()
+        long originMicros = stamp.clockEpochMicros();
+        return originMicros > Stamp.OLDEST.clockEpochMicros()
+                && originMicros != range.clockEpochMicros()
                 && (stamp.gapEnd() < range.end()
-                        || !(state.getTimeOrigins().isLoggedSince(originMicros, range.timeOriginMicros())
+                        || !(state.getClockEpochs().isLoggedSince(originMicros, range.clockEpochMicros())
                                 || state.getGaps().hasGapEnd(stamp.gapEnd())));
     }
 

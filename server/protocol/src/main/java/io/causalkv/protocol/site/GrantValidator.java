@@ -7,7 +7,7 @@ import io.causalkv.core.context.Context;
  * and which the grant repeats.
  */
 sealed interface GrantValidator permits QuorumValidator, LeaseValidator {
-    /** Reports {@code past} to all registrars. */
+    /** Reports {@code past} to all lease grantors. */
     void sendReports(long sequence, Context past);
 
     /** Returns the lowest tag whose grants cover all that the site answered before a command with {@code minReportNumber} arrived. */
@@ -17,9 +17,9 @@ sealed interface GrantValidator permits QuorumValidator, LeaseValidator {
     default void requestReport(long minReportNumber) {}
 
     /**
-     * Call when {@code past} has come to cover a new round of the registrar at {@code index}.
+     * Call when {@code past} has come to cover a new round of the lease grantor at {@code index}.
      *
-     * @param continues false if that registrar has a new incarnation
+     * @param continues false if that lease grantor has a new incarnation
      */
     void handleRound(int index, boolean continues, long sequence, Context past);
 

@@ -4,10 +4,10 @@ import io.causalkv.core.context.Context;
 import io.causalkv.protocol.message.SiteSessionMessage;
 
 /**
- * The validator of feature level 4, whose registrars answer at most eight reports a second. A tag is the holder's monotonic time, and
- * a grant is a lease from that time. It is unsafe if that clock stops, or if its rate differs by over 12% from a registrar's.
+ * The validator of feature level 4, whose lease grantors answer at most eight reports a second. A tag is the holder's monotonic time, and
+ * a grant is a lease from that time. It is unsafe if that clock stops, or if its rate differs by over 12% from a lease grantor's.
  */
-record LeaseValidator(SiteEnvironment environment, RegistrarLinks links) implements GrantValidator {
+record LeaseValidator(SiteEnvironment environment, LeaseGrantorLinks links) implements GrantValidator {
     @Override
     public void sendReports(long sequence, Context past) {
         for (int index = 0; index < links.getCount(); index++) {
@@ -25,7 +25,7 @@ record LeaseValidator(SiteEnvironment environment, RegistrarLinks links) impleme
         sendReport(index, sequence, past);
     }
 
-    /** A restarted registrar recovers only after its leases have expired. */
+    /** A restarted lease grantor recovers only after its leases have expired. */
     @Override
     public long validateConfirmations() {
         environment.node().host().clock().refreshMonotonicClock();

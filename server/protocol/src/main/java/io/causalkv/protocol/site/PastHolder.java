@@ -9,12 +9,12 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.site.SiteSession.Access;
 import org.jspecify.annotations.Nullable;
 
-/** A node's copy of its site's past, and its exchange with one set of registrars. It exists while commands need it. */
+/** A node's copy of its site's past, and its exchange with one set of lease grantors. It exists while commands need it. */
 final class PastHolder {
     private final SiteEnvironment environment;
     private final LocalNode node;
-    private final Registrars registrars;
-    private final RegistrarLinks links;
+    private final LeaseGrantors leaseGrantors;
+    private final LeaseGrantorLinks links;
     private final GrantValidator validator;
 
     private long attemptStartMicros;
@@ -31,14 +31,14 @@ final class PastHolder {
     /** What a majority has confirmed. */
     private long confirmedSequence;
 
-    PastHolder(SiteEnvironment environment, Registrars registrars, Context past) {
+    PastHolder(SiteEnvironment environment, LeaseGrantors leaseGrantors, Context past) {
         this.environment = environment;
-        this.registrars = registrars;
+        this.leaseGrantors = leaseGrantors;
         this.past = past;
         node = environment.node();
-        links = new RegistrarLinks(environment, registrars);
+        links = new LeaseGrantorLinks(environment, leaseGrantors);
         validator = FeatureLevels.hasLevel5(node.getMap())
-                ? new QuorumValidator(environment, registrars, links)
+                ? new QuorumValidator(environment, leaseGrantors, links)
                 : new LeaseValidator(environment, links);
         attemptStartMicros = node.getMonotonicMicros();
         sendRequiredReports();
@@ -82,7 +82,7 @@ final class PastHolder {
         validator.requestReport(minReportNumber);
     }
 
-    /** Counts the majority as missing only from now, because a registrar has returned and may soon answer. */
+    /** Counts the majority as missing only from now, because a lease grantor has returned and may soon answer. */
     void restartAttempt() {
         attemptStartMicros = node.getMonotonicMicros();
     }
@@ -106,20 +106,20 @@ final class PastHolder {
     /** Reports what has been proposed, unless this tick has had its share of reports. */
     void sendRequiredReports() {
         if (requiredSequence > Math.max(reportedSequence, confirmedSequence)
-                && tickReportCount < registrars.getBroadcastsPerTick()) {
+                && tickReportCount < leaseGrantors.getBroadcastsPerTick()) {
             sendReports();
         }
     }
 
-    void handleGrant(int registrarId, SiteSessionMessage.Grant grant) {
-        int index = links.findIndex(registrarId);
+    void handleGrant(int leaseGrantorId, SiteSessionMessage.Grant grant) {
+        int index = links.findIndex(leaseGrantorId);
         if (grant.holderId() != links.getHolderId() || index < 0) {
             return;
         }
         checkInvariant(
                 grant.confirmedSequence() <= sequence,
-                "registrarId=%d has confirmedSequence=%d above sequence=%d",
-                registrarId,
+                "leaseGrantorId=%d has confirmedSequence=%d above sequence=%d",
+                leaseGrantorId,
                 grant.confirmedSequence(),
                 sequence);
         SiteSessionMessage.Grant previous = links.getNewestGrant(index);
@@ -152,7 +152,7 @@ final class PastHolder {
         }
     }
 
-    /** Lets the registrars forget the holder, which must not be used afterwards. */
+    /** Lets the lease grantors forget the holder, which must not be used afterwards. */
     void releaseHolder() {
         for (int index = 0; index < links.getCount(); index++) {
             links.sendMessage(index, new SiteSessionMessage.Release(links.getHolderId()));

@@ -2,7 +2,7 @@ package io.causalkv.protocol.site;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.protocol.frontier.FrontierTracker;
-import io.causalkv.protocol.host.SitePastMirror;
+import io.causalkv.protocol.host.SiteContextMirror;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.recovery.DiskVerifier;
@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * The pasts that this node has saved as a registrar. Each is in the log and in the {@link SitePastMirror}, so that either
+ * The pasts that this node has saved as a lease grantor. Each is in the log and in the {@link SiteContextMirror}, so that either
  * may be an old image. One copy alone proves nothing, because it may be that image. Nor do two copies from before a reboot,
  * which may be an image of the whole machine.
  */
@@ -42,9 +42,9 @@ final class PastRecords {
 
     private final List<Save> pendingSaves = new ArrayList<>();
     /** The newest record of each site that was saved while the log was stalled. */
-    private final Map<Integer, LogRecord.SitePastAdvanced> deferredRecordsBySiteId = new TreeMap<>();
+    private final Map<Integer, LogRecord.SiteContextAdvanced> deferredRecordsBySiteId = new TreeMap<>();
 
-    private SitePastMirror mirror = SitePastMirror.NONE;
+    private SiteContextMirror mirror = SiteContextMirror.NONE;
 
     PastRecords(LocalNode node, DiskVerifier verifier, FrontierTracker tracker) {
         this.tracker = tracker;
@@ -52,12 +52,12 @@ final class PastRecords {
         this.verifier = verifier;
     }
 
-    void setMirror(SitePastMirror mirror) {
+    void setMirror(SiteContextMirror mirror) {
         this.mirror = mirror;
     }
 
     boolean isLogged(int siteId) {
-        return node.state().findSitePast(siteId) != null;
+        return node.state().findSiteContext(siteId) != null;
     }
 
     /** Returns whether both copies exist, and cannot both be from an image. */
@@ -73,20 +73,20 @@ final class PastRecords {
     }
 
     Context getPast(int siteId) {
-        LogRecord.SitePastAdvanced logged = node.state().findSitePast(siteId);
+        LogRecord.SiteContextAdvanced logged = node.state().findSiteContext(siteId);
         return getMirroredPast(siteId).uniteWith(logged == null ? Context.EMPTY : logged.past());
     }
 
     /** Returns an epoch before which all terms have ended, with pasts that {@link #getPast} covers. */
     int getTermEpoch(int siteId) {
-        LogRecord.SitePastAdvanced logged = node.state().findSitePast(siteId);
+        LogRecord.SiteContextAdvanced logged = node.state().findSiteContext(siteId);
         return logged == null ? 0 : logged.termEpoch();
     }
 
     /** Logs {@code past} and, in parallel, mirrors it. While the log is stalled, the mirror alone makes it durable. */
-    void savePast(Registrars registrars, Context past, Runnable onDurable) {
-        var save = new Save(registrars.siteId(), onDurable);
-        var record = new LogRecord.SitePastAdvanced(save.siteId, registrars.termEpoch(), past);
+    void savePast(LeaseGrantors leaseGrantors, Context past, Runnable onDurable) {
+        var save = new Save(leaseGrantors.siteId(), onDurable);
+        var record = new LogRecord.SiteContextAdvanced(save.siteId, leaseGrantors.termEpoch(), past);
         pendingSaves.add(save);
         if (canBypassLog(save.siteId)) {
             // A record for each round would accumulate in memory for as long as the stall lasts.
@@ -100,24 +100,24 @@ final class PastRecords {
                 finishSave(save);
             });
         }
-        mirrorPast(registrars, past, () -> {
+        mirrorPast(leaseGrantors, past, () -> {
             save.mirrored = true;
             finishSave(save);
         });
     }
 
     /**
-     * Saves what a registrar confirms before it has recovered. A record that is intact stays so, and no other becomes
+     * Saves what a lease grantor confirms before it has recovered. A record that is intact stays so, and no other becomes
      * intact: the log is not written, and neither is a mirror that has no copy.
      */
-    void savePartialPast(Registrars registrars, Context past, Runnable onDurable) {
-        var save = new Save(registrars.siteId(), onDurable);
+    void savePartialPast(LeaseGrantors leaseGrantors, Context past, Runnable onDurable) {
+        var save = new Save(leaseGrantors.siteId(), onDurable);
         save.deferred = true;
         pendingSaves.add(save);
         if (mirror.findPast(save.siteId) == null && !submittedPastsBySiteId.containsKey(save.siteId)) {
             save.mirrored = true;
         } else {
-            mirrorPast(registrars, past, () -> save.mirrored = true);
+            mirrorPast(leaseGrantors, past, () -> save.mirrored = true);
         }
     }
 
@@ -133,14 +133,14 @@ final class PastRecords {
      * Adds the term's epoch to the mirrored past, if there is one, and returns whether that is durable. The node then
      * resumes no earlier term, even with a log from before the map of this one.
      */
-    boolean fenceEarlierTerms(Registrars registrars) {
-        Context durable = mirror.findPast(registrars.siteId());
-        if (durable == null || durable.getEpoch() >= registrars.termEpoch()) {
+    boolean fenceEarlierTerms(LeaseGrantors leaseGrantors) {
+        Context durable = mirror.findPast(leaseGrantors.siteId());
+        if (durable == null || durable.getEpoch() >= leaseGrantors.termEpoch()) {
             return true;
         }
-        Context submitted = getMirroredPast(registrars.siteId());
-        if (submitted.getEpoch() < registrars.termEpoch()) {
-            mirrorPast(registrars, submitted, () -> {});
+        Context submitted = getMirroredPast(leaseGrantors.siteId());
+        if (submitted.getEpoch() < leaseGrantors.termEpoch()) {
+            mirrorPast(leaseGrantors, submitted, () -> {});
         }
         return false;
     }
@@ -161,7 +161,7 @@ final class PastRecords {
 
     /** A recovery adds a frontier to the past that is above every position from before the start. */
     private boolean mayBeFromImage(int siteId) {
-        LogRecord.SitePastAdvanced logged = node.state().findSitePast(siteId);
+        LogRecord.SiteContextAdvanced logged = node.state().findSiteContext(siteId);
         long unverifiedMicros = node.disk().getUnverifiedTimeMicros();
         return unverifiedMicros > 0
                 && logged != null
@@ -169,10 +169,10 @@ final class PastRecords {
                         < unverifiedMicros + node.config().maxClockAheadMicros();
     }
 
-    private void mirrorPast(Registrars registrars, Context past, Runnable onSaved) {
-        Context fenced = past.withEpoch(Math.max(past.getEpoch(), registrars.termEpoch()));
-        submittedPastsBySiteId.put(registrars.siteId(), fenced);
-        mirror.savePast(registrars.siteId(), fenced, onSaved);
+    private void mirrorPast(LeaseGrantors leaseGrantors, Context past, Runnable onSaved) {
+        Context fenced = past.withEpoch(Math.max(past.getEpoch(), leaseGrantors.termEpoch()));
+        submittedPastsBySiteId.put(leaseGrantors.siteId(), fenced);
+        mirror.savePast(leaseGrantors.siteId(), fenced, onSaved);
     }
 
     private Context getMirroredPast(int siteId) {

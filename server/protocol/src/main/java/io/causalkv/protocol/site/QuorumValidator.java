@@ -9,28 +9,28 @@ import java.util.Arrays;
 
 /**
  * Validates grants with no clock. A tag is the number of the report, and a command needs a majority's answers to a report that was
- * sent after it arrived. One report serves all waiting commands, and stays inside the site while the site's registrars answer.
+ * sent after it arrived. One report serves all waiting commands, and stays inside the site while the site's lease grantors answer.
  *
- * <p>A registrar can confirm a past, lose its disk, and recover from others that have yet to receive that past. A confirmation
+ * <p>A lease grantor can confirm a past, lose its disk, and recover from others that have yet to receive that past. A confirmation
  * therefore counts only once a majority has answered a report that was sent after each of them had confirmed.
  */
 final class QuorumValidator implements GrantValidator {
     private static final long UNCONFIRMED = Long.MAX_VALUE;
 
     private final SiteEnvironment environment;
-    private final Registrars registrars;
-    private final RegistrarLinks links;
+    private final LeaseGrantors leaseGrantors;
+    private final LeaseGrantorLinks links;
 
-    // The last report to all registrars. Those for commands repeat it, so that they start no round.
+    // The last report to all lease grantors. Those for commands repeat it, so that they start no round.
     private long reportedSequence;
     private Context reportedPast = Context.EMPTY;
 
     private long requestedNumber;
     private long sentNumber;
-    private long previousTickNumber = RegistrarLinks.NONE;
+    private long previousTickNumber = LeaseGrantorLinks.NONE;
     private int tickReportCount;
 
-    /** Whether the site's own registrars have left a report without a majority for a whole tick. */
+    /** Whether the site's own lease grantors have left a report without a majority for a whole tick. */
     private boolean needsOtherSites;
 
     private long validSequence;
@@ -38,12 +38,12 @@ final class QuorumValidator implements GrantValidator {
     /** Confirmed by a majority, and being validated if it exceeds {@code validSequence}. */
     private long candidateSequence;
 
-    /** For each registrar, the first report that follows its confirmation of {@code candidateSequence}. */
+    /** For each lease grantor, the first report that follows its confirmation of {@code candidateSequence}. */
     private final long[] minNumbers;
 
-    QuorumValidator(SiteEnvironment environment, Registrars registrars, RegistrarLinks links) {
+    QuorumValidator(SiteEnvironment environment, LeaseGrantors leaseGrantors, LeaseGrantorLinks links) {
         this.environment = environment;
-        this.registrars = registrars;
+        this.leaseGrantors = leaseGrantors;
         this.links = links;
         minNumbers = new long[links.getCount()];
     }
@@ -108,20 +108,20 @@ final class QuorumValidator implements GrantValidator {
     }
 
     private long getOwnSiteNumber(int index) {
-        return links.isAtOwnSite(index) ? links.getRecoveredTag(index) : RegistrarLinks.NONE;
+        return links.isAtOwnSite(index) ? links.getRecoveredTag(index) : LeaseGrantorLinks.NONE;
     }
 
     /** Returns whether a majority held the past of {@code candidateSequence} when the report {@code number} was sent. */
     private boolean isCandidateValidAt(long number) {
         return links.findMajorityValue(
-                        index -> minNumbers[index] <= number ? links.getAnsweredTag(index) : RegistrarLinks.NONE)
+                        index -> minNumbers[index] <= number ? links.getAnsweredTag(index) : LeaseGrantorLinks.NONE)
                 >= number;
     }
 
     /** Once a tick has had its share of reports, the next waits for the answers to the last. */
     private void sendRequestedReport() {
         if (requestedNumber > sentNumber
-                && (tickReportCount < registrars.getBroadcastsPerTick()
+                && (tickReportCount < leaseGrantors.getBroadcastsPerTick()
                         || links.getMajorityTag(Access.READ) >= sentNumber)) {
             tickReportCount++;
             sendNumberedReport(needsOtherSites || isCandidateConfirmedElsewhere());

@@ -4,7 +4,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
-import io.causalkv.core.map.RegistrarTerm;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.request.Refusal;
@@ -48,21 +48,21 @@ final class SiteCommands {
     /** The dots that this node has added to the past and that the frontier has yet to cover. */
     private final List<Dot> pendingDots = new ArrayList<>();
 
-    private Registrars registrars;
+    private LeaseGrantors leaseGrantors;
     private @Nullable PastHolder holder;
     /** Every command that starts from now on has this in its past. */
     private Context confirmedPast = Context.EMPTY;
 
     private long usedAtMicros;
 
-    SiteCommands(SiteEnvironment environment, Registrars registrars) {
+    SiteCommands(SiteEnvironment environment, LeaseGrantors leaseGrantors) {
         this.environment = environment;
-        this.registrars = registrars;
+        this.leaseGrantors = leaseGrantors;
         node = environment.node();
     }
 
     int getSiteId() {
-        return registrars.siteId();
+        return leaseGrantors.siteId();
     }
 
     /** Returns what this node knows of the site's past, which may be incomplete. */
@@ -104,11 +104,11 @@ final class SiteCommands {
         finishCommands();
     }
 
-    void handleGrant(int registrarId, SiteSessionMessage.Grant grant) {
+    void handleGrant(int leaseGrantorId, SiteSessionMessage.Grant grant) {
         if (holder == null) {
-            environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release(grant.holderId()));
+            environment.sendMessage(leaseGrantorId, leaseGrantors, new SiteSessionMessage.Release(grant.holderId()));
         } else {
-            holder.handleGrant(registrarId, grant);
+            holder.handleGrant(leaseGrantorId, grant);
             finishCommands();
         }
     }
@@ -119,16 +119,16 @@ final class SiteCommands {
         }
     }
 
-    /** In a new term or at a new feature level, replaces the holder and proposes again what the former registrars have not confirmed. */
-    void setRegistrars(Registrars newRegistrars) {
-        boolean sameTerm = newRegistrars.isSameTerm(registrars);
-        registrars = newRegistrars;
+    /** In a new term or at a new feature level, replaces the holder and proposes again what the former lease grantors have not confirmed. */
+    void setLeaseGrantors(LeaseGrantors newLeaseGrantors) {
+        boolean sameTerm = newLeaseGrantors.isSameTerm(leaseGrantors);
+        leaseGrantors = newLeaseGrantors;
         if (holder != null && holder.isObsolete()) {
             holder.releaseHolder();
         } else if (sameTerm) {
             return;
         }
-        holder = holder == null ? null : new PastHolder(environment, registrars, holder.getPast());
+        holder = holder == null ? null : new PastHolder(environment, leaseGrantors, holder.getPast());
         while (!proposals.isEmpty()) {
             uncoveredResults.add(proposals.remove().result);
         }
@@ -201,7 +201,7 @@ final class SiteCommands {
 
     /** Returns 0 under a heavy load, where a few dots would enlarge every request and spare few commands the wait. */
     private int countFreeDots() {
-        int maxCount = MAX_PENDING_DOTS / registrars.siteNodeCount();
+        int maxCount = MAX_PENDING_DOTS / leaseGrantors.siteNodeCount();
         return uncoveredResults.size() > maxCount ? 0 : Math.max(0, maxCount - pendingDots.size());
     }
 
@@ -243,7 +243,7 @@ final class SiteCommands {
     }
 
     private Refusal refuseWithoutMajority() {
-        NodeSet unconfirmedIds = RegistrarTerm.findUnconfirmedNodeIds(node.getMap(), registrars.siteId());
+        NodeSet unconfirmedIds = LeaseGrantorTerm.findUnconfirmedNodeIds(node.getMap(), leaseGrantors.siteId());
         if (!unconfirmedIds.isEmpty()) {
             return new Refusal(
                     ErrorCode.ISOLATED,
@@ -257,7 +257,8 @@ final class SiteCommands {
                 silentIds.isEmpty() ? "" : " (after a reboot or a lost disk, until the nodes " + silentIds + " return)";
         return new Refusal(
                 ErrorCode.ISOLATED,
-                "the site's session needs a majority of the nodes " + registrars.nodeIds() + ", which are unreachable"
+                "the site's session needs a majority of the nodes " + leaseGrantors.nodeIds()
+                        + ", which are unreachable"
                         + " from node " + node.id() + " or recovering" + outage
                         + "; a session with a token does not need them",
                 false);
@@ -266,7 +267,7 @@ final class SiteCommands {
     private PastHolder useHolder() {
         usedAtMicros = node.getMonotonicMicros();
         if (holder == null) {
-            holder = new PastHolder(environment, registrars, confirmedPast);
+            holder = new PastHolder(environment, leaseGrantors, confirmedPast);
         }
         return holder;
     }

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * What the holder and the registrars of one node share.
+ * What the holder and the lease grantors of one node share.
  *
  * @param nextReportNumber shared by the node's successive holders, because a command can outlive one
  * @param localMessages the messages from this node to itself, which are queued so that handlers never nest
@@ -30,7 +30,7 @@ record SiteEnvironment(
         return node.getTimeoutMicros();
     }
 
-    /** Returns for how long after it received a report a registrar honors the lease. Clock rates may differ by 12%. */
+    /** Returns for how long after it received a report a lease grantor honors the lease. Clock rates may differ by 12%. */
     long getGrantedLeaseMicros() {
         return getLeaseMicros() * 9 / 8;
     }
@@ -69,8 +69,8 @@ record SiteEnvironment(
         return changed.equals(past) ? past : frontier.compactContext(changed);
     }
 
-    void sendMessage(int nodeId, Registrars registrars, SiteSessionMessage body) {
-        var message = new PeerMessage.SiteSession(registrars.siteId(), registrars.termEpoch(), body);
+    void sendMessage(int nodeId, LeaseGrantors leaseGrantors, SiteSessionMessage body) {
+        var message = new PeerMessage.SiteSession(leaseGrantors.siteId(), leaseGrantors.termEpoch(), body);
         if (nodeId == node.id()) {
             localMessages.add(message);
         } else if (node.getMap().findNode(nodeId) != null) {

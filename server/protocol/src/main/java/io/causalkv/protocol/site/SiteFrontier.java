@@ -69,7 +69,7 @@ record SiteFrontier(LocalNode node, FrontierTracker tracker, ContextCompactor co
         UnverifiedLimits unverified = getGaps().getUnverifiedLimits();
         Context checked = unverified.addOperandDots(
                 addGapDots(node.state().addGapDots(context)),
-                node.state().getTimeOrigins(),
+                node.state().getClockEpochs(),
                 node.state().getFrontier().getTimestamp());
         Context covering =
                 addGapDots(unverified.truncateFrontier(limits, Math.max(minTimestamp, checked.getMaxPosition())));

@@ -7,7 +7,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
 import io.causalkv.protocol.frontier.FrontierTracker;
-import io.causalkv.protocol.host.SitePastMirror;
+import io.causalkv.protocol.host.SiteContextMirror;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's part in the sessions of sites: it serves the commands of its own, and is a registrar of any. While a site
+ * A node's part in the sessions of sites: it serves the commands of its own, and is a lease grantor of any. While a site
  * has no commands, nodes send or log something for it only to recover a missing record.
  *
  * <p>The host runs a command in three steps: it takes the context from {@link #findPast}, runs the command's operations
@@ -39,21 +39,21 @@ public final class SiteSession {
 
     /** What a command does with the site's past. */
     public enum Access {
-        /** It only reads under the past, so an upper bound suffices while the registrars cannot recover it. */
+        /** It only reads under the past, so an upper bound suffices while the lease grantors cannot recover it. */
         READ,
         /** A write or a token depends on the past. A bound would hide such a write, and make its readers be refused whole shards. */
         WRITE
     }
 
-    /** The current registrars of a site, which this node has known since {@code adoptedAtMicros}. */
-    private record Term(Registrars registrars, long adoptedAtMicros) {}
+    /** The current lease grantors of a site, which this node has known since {@code adoptedAtMicros}. */
+    private record Term(LeaseGrantors leaseGrantors, long adoptedAtMicros) {}
 
     private final LocalNode node;
     private final ContextStamper stamper;
     private final SiteEnvironment environment;
     private final PastRecords records;
     private final Map<Integer, Term> termsBySiteId = new TreeMap<>();
-    private final Map<Integer, Registrar> registrarsBySiteId = new TreeMap<>();
+    private final Map<Integer, LeaseGrantor> leaseGrantorsBySiteId = new TreeMap<>();
     /** Null while the map does not have this node. */
     private @Nullable SiteCommands commands;
 
@@ -87,7 +87,7 @@ public final class SiteSession {
     }
 
     /** Call before the node starts. */
-    public void setMirror(SitePastMirror mirror) {
+    public void setMirror(SiteContextMirror mirror) {
         records.setMirror(mirror);
     }
 
@@ -98,7 +98,7 @@ public final class SiteSession {
 
     /**
      * Returns a context that covers all that the site had answered when a command arrived, or null until a majority of the
-     * registrars has supplied one for {@code access}.
+     * lease grantors has supplied one for {@code access}.
      *
      * @param minReportNumber a result of {@link #getNextReportNumber}. It and the host's monotonic time must be from after the arrival
      */
@@ -107,7 +107,7 @@ public final class SiteSession {
         if (current == null) {
             return null;
         }
-        // The only registrar of a site answers within this call.
+        // The only lease grantor of a site answers within this call.
         current.requestPast(minReportNumber);
         deliverLocalMessages();
         Context past = current.findPast(access, minReportNumber);
@@ -125,7 +125,7 @@ public final class SiteSession {
 
     private Context stampPast(Context past) {
         boolean isLogCurrent = !SiteFrontier.isLogStalled(node)
-                && node.clock().getOriginMicros() <= node.state().getTimeOriginMicros();
+                && node.clock().getOriginMicros() <= node.state().getClockEpochMicros();
         return stamper.stampPast(past, isLogCurrent);
     }
 
@@ -161,7 +161,7 @@ public final class SiteSession {
     public void handleTick() {
         records.handleTick();
         termsBySiteId.values().forEach(this::recoverMissingRecord);
-        registrarsBySiteId.values().forEach(Registrar::handleTick);
+        leaseGrantorsBySiteId.values().forEach(LeaseGrantor::handleTick);
         if (commands != null) {
             commands.handleTick();
         }
@@ -184,55 +184,57 @@ public final class SiteSession {
             commands = null;
         }
         for (Site site : map.getSites()) {
-            Registrars registrars = Registrars.selectFor(map, site.id());
+            LeaseGrantors leaseGrantors = LeaseGrantors.selectFor(map, site.id());
             Term known = termsBySiteId.get(site.id());
-            if (known == null || !known.registrars.isSameTerm(registrars)) {
-                adoptTerm(registrars);
+            if (known == null || !known.leaseGrantors.isSameTerm(leaseGrantors)) {
+                adoptTerm(leaseGrantors);
             }
             if (self != null && self.siteId() == site.id()) {
                 if (commands == null) {
-                    commands = new SiteCommands(environment, registrars);
+                    commands = new SiteCommands(environment, leaseGrantors);
                 } else {
-                    commands.setRegistrars(registrars);
+                    commands.setLeaseGrantors(leaseGrantors);
                 }
             }
         }
     }
 
-    private void adoptTerm(Registrars registrars) {
-        Registrar former = registrarsBySiteId.remove(registrars.siteId());
+    private void adoptTerm(LeaseGrantors leaseGrantors) {
+        LeaseGrantor former = leaseGrantorsBySiteId.remove(leaseGrantors.siteId());
         if (former != null) {
-            former.stopRegistrar();
+            former.stopLeaseGrantor();
         }
-        termsBySiteId.put(registrars.siteId(), new Term(registrars, node.getMonotonicMicros()));
+        termsBySiteId.put(leaseGrantors.siteId(), new Term(leaseGrantors, node.getMonotonicMicros()));
     }
 
-    /** A registrar without a current record of the term recovers before any command, since a later outage could prevent it. */
+    /** A lease grantor without a current record of the term recovers before any command, since a later outage could prevent it. */
     private void recoverMissingRecord(Term term) {
-        if (!term.registrars.nodeIds().contains(node.id())) {
+        if (!term.leaseGrantors.nodeIds().contains(node.id())) {
             return;
         }
-        int siteId = term.registrars.siteId();
-        Registrar registrar = registrarsBySiteId.get(siteId);
-        if (registrar != null && registrar.hasSavedPast() && !records.isLogged(siteId)) {
-            // The disk has turned out to be an old image, after the registrar recovered from it.
-            adoptTerm(term.registrars);
-        } else if (!records.hasCurrentCopies(siteId) || records.getTermEpoch(siteId) != term.registrars.termEpoch()) {
-            getRegistrar(term);
+        int siteId = term.leaseGrantors.siteId();
+        LeaseGrantor leaseGrantor = leaseGrantorsBySiteId.get(siteId);
+        if (leaseGrantor != null && leaseGrantor.hasSavedPast() && !records.isLogged(siteId)) {
+            // The disk has turned out to be an old image, after the lease grantor recovered from it.
+            adoptTerm(term.leaseGrantors);
+        } else if (!records.hasCurrentCopies(siteId)
+                || records.getTermEpoch(siteId) != term.leaseGrantors.termEpoch()) {
+            getLeaseGrantor(term);
         }
     }
 
     private void dispatchMessage(int senderId, PeerMessage.SiteSession message) {
         int siteId = message.siteId();
         Term term = termsBySiteId.get(siteId);
-        if (term == null || term.registrars.termEpoch() != message.termEpoch()) {
+        if (term == null || term.leaseGrantors.termEpoch() != message.termEpoch()) {
             return;
         }
         switch (message.body()) {
-            case SiteSessionMessage.Report report -> getRegistrar(term).handleReport(senderId, report);
-            case SiteSessionMessage.NumberedReport report -> getRegistrar(term).handleNumberedReport(senderId, report);
-            case SiteSessionMessage.Release release -> getRegistrar(term).handleRelease(release.holderId());
-            case SiteSessionMessage.PastReply reply -> getRegistrar(term).handlePastReply(senderId, reply);
+            case SiteSessionMessage.Report report -> getLeaseGrantor(term).handleReport(senderId, report);
+            case SiteSessionMessage.NumberedReport report ->
+                getLeaseGrantor(term).handleNumberedReport(senderId, report);
+            case SiteSessionMessage.Release release -> getLeaseGrantor(term).handleRelease(release.holderId());
+            case SiteSessionMessage.PastReply reply -> getLeaseGrantor(term).handlePastReply(senderId, reply);
             case SiteSessionMessage.PastRequest request -> handlePastRequest(senderId, term, request);
             case SiteSessionMessage.Recovering _ -> {
                 if (commands != null) {
@@ -248,12 +250,12 @@ public final class SiteSession {
     }
 
     private void handlePastRequest(int senderId, Term term, SiteSessionMessage.PastRequest request) {
-        int siteId = term.registrars.siteId();
-        if (records.fenceEarlierTerms(term.registrars)
+        int siteId = term.leaseGrantors.siteId();
+        if (records.fenceEarlierTerms(term.leaseGrantors)
                 && node.getMonotonicMicros() - term.adoptedAtMicros >= environment.getGrantedLeaseMicros()) {
             environment.sendMessage(
                     senderId,
-                    term.registrars,
+                    term.leaseGrantors,
                     new SiteSessionMessage.PastReply(
                             request.requestId(),
                             records.isIntact(siteId),
@@ -262,14 +264,14 @@ public final class SiteSession {
         }
     }
 
-    private Registrar getRegistrar(Term term) {
-        return registrarsBySiteId.computeIfAbsent(
-                term.registrars.siteId(),
-                siteId -> new Registrar(
+    private LeaseGrantor getLeaseGrantor(Term term) {
+        return leaseGrantorsBySiteId.computeIfAbsent(
+                term.leaseGrantors.siteId(),
+                siteId -> new LeaseGrantor(
                         environment,
-                        term.registrars,
+                        term.leaseGrantors,
                         getKnownPast(siteId),
-                        new RegistrarRecovery(environment, term.registrars, term.adoptedAtMicros)));
+                        new LeaseGrantorRecovery(environment, term.leaseGrantors, term.adoptedAtMicros)));
     }
 
     private Context getKnownPast(int siteId) {

@@ -113,7 +113,7 @@ final class MapTransition {
                     OriginStream stream = old.findStream(former.nodeId());
                     return (member == null || member.joinEpoch() != former.joinEpoch())
                             && stream != null
-                            && (stream.getComplete() != Watermarks.SEALED || stream.findNextWrite(0) != null);
+                            && (stream.getDecidedThrough() != Watermarks.SEALED || stream.findNextWrite(0) != null);
                 });
     }
 

@@ -26,7 +26,7 @@ final class SnapshotBuilder {
         HoldTable holds = state.getHolds();
         var records = new ArrayList<LogRecord>();
         records.add(new PeerMessage.MapUpdate(state.getMap()));
-        for (long originMicros : state.getTimeOrigins().listNeededOrigins(gaps)) {
+        for (long originMicros : state.getClockEpochs().listNeededOrigins(gaps)) {
             records.add(new DiskHistory(diskHistory.diskId(), originMicros, diskHistory.joins()));
         }
         records.add(diskHistory);
@@ -42,7 +42,7 @@ final class SnapshotBuilder {
             records.addAll(state.getUnseenGaps().listRecords());
         }
         records.add(new LogRecord.FrontierAdvanced(state.getFrontier(), state.getSettleFrontier()));
-        records.addAll(state.listSitePasts());
+        records.addAll(state.listSiteContexts());
         holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));
         holds.getActiveHolds().forEach(hold -> records.addAll(holds.listPropagations(hold.name())));
         records.addAll(holds.listBackupHolds());

@@ -60,7 +60,7 @@ final class StreamMerger {
     }
 
     /**
-     * Adopts another replica's watermarks, given its entries above this replica's {@code complete} watermarks. An
+     * Adopts another replica's watermarks, given its entries above this replica's {@code decidedThrough} watermarks. An
      * undecided write that the other has decided and does not list was aborted, or has arrived as a row.
      */
     void adoptStreams(List<Watermarks> watermarks, List<HeldEntry> entries) {
@@ -85,7 +85,7 @@ final class StreamMerger {
             if (stream != null) {
                 if (replica.getMissingData().mustRetainWrites()) {
                     // Even above the bounds, the source may have replaced a write by a row that is missing here.
-                    retainUndecidedWrites(stream, adopted.complete());
+                    retainUndecidedWrites(stream, adopted.decidedThrough());
                 }
                 stream.advanceWatermarks(adopted, _ -> true);
             }
@@ -124,7 +124,7 @@ final class StreamMerger {
     void skipTo(Watermarks watermarks) {
         OriginStream stream = replica.findStream(watermarks.origin());
         if (stream != null && !stream.getWatermarks().includes(watermarks)) {
-            retainUndecidedWrites(stream, watermarks.complete());
+            retainUndecidedWrites(stream, watermarks.decidedThrough());
             stream.advanceWatermarks(watermarks, _ -> true);
             stream.raiseSettledBound(watermarks.received());
         }
@@ -167,7 +167,7 @@ final class StreamMerger {
             for (OriginStream stream : replica.getStreams()) {
                 stream.raiseFence(new Fence(
                         stream.getOrigin(),
-                        stream.getComplete(),
+                        stream.getDecidedThrough(),
                         replica.getSelf().startPosition(),
                         0,
                         0));
@@ -186,7 +186,7 @@ final class StreamMerger {
 
     private void retainUndecidedWrites(OriginStream stream, long maxPosition) {
         var writes = new ArrayList<HeldEntry>();
-        stream.listWrites(stream.getComplete(), writes);
+        stream.listWrites(stream.getDecidedThrough(), writes);
         writes.removeIf(held -> held.committed() || held.entry().position() > maxPosition);
         replica.getMissingData().retainWrites(writes);
     }
@@ -194,7 +194,7 @@ final class StreamMerger {
     private void addEntry(OriginStream stream, Entry entry, boolean committed) {
         switch (entry) {
             case Entry.Write write -> stream.addWrite(write, committed);
-            case Entry.Requirement requirement ->
+            case Entry.DependencyMarker requirement ->
                 replica.getUnmetRequirements().add(new HeldEntry(stream.getOrigin(), requirement, true));
         }
     }
@@ -207,7 +207,7 @@ final class StreamMerger {
             return;
         }
         replica.getUnmetRequirements().removeIf(held -> {
-            Dot target = ((Entry.Requirement) held.entry()).target();
+            Dot target = ((Entry.DependencyMarker) held.entry()).target();
             if (!replica.holdsTarget(target)) {
                 return false;
             }

@@ -35,7 +35,7 @@ final class DecisionPublisher {
     /** Runs {@code action} once the replica reads the entry of {@code dot}, which has committed, unless the leadership ends first. */
     void runAfterLoggedCommit(Leadership leadership, Dot dot, Runnable action) {
         if (Objects.requireNonNull(leadership.getReplica().findStream(node.id()))
-                        .getComplete()
+                        .getDecidedThrough()
                 >= dot.position()) {
             action.run();
         } else if (leadership.isActive() && !leadership.getReplica().isSuspended()) {

@@ -163,7 +163,7 @@ final class PartitionQueue {
                 pending.setDelayCause(refusal, node.state().getFrontier());
                 if (refusal == null) {
                     iterator.remove();
-                } else if (!refusal.imminent() && refusal.code() != ErrorCode.REPLICA_BEHIND) {
+                } else if (!refusal.canWait() && refusal.code() != ErrorCode.REPLICA_BEHIND) {
                     // Unlike a get, a transaction has no other replica to try, so it waits for one that is behind.
                     refusals.put(pending, refusal);
                 }

@@ -99,7 +99,7 @@ final class UnseenWrites {
         var uncovered = new ArrayList<UnsettledWrite>();
         stream.visitWrites(leader.getGaplessComplete(), write -> {
             if (Locator.toPartition(write.getLocator()) == partition
-                    && (write.getPosition() > leader.complete() || leader.isInsideGap(write.getPosition()))) {
+                    && (write.getPosition() > leader.decidedThrough() || leader.isInsideGap(write.getPosition()))) {
                 uncovered.add(write);
             }
         });
@@ -115,6 +115,6 @@ final class UnseenWrites {
                 return true;
             }
         }
-        return stream.getSettledBound() > leader.complete();
+        return stream.getSettledBound() > leader.decidedThrough();
     }
 }

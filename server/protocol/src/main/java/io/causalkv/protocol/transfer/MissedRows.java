@@ -45,15 +45,15 @@ final class MissedRows implements VersionStore.RowCursor {
     static @Nullable MissedRows openCursor(LocalNode node, Replica replica, Map<Integer, Long> completeByOrigin) {
         long scanPosition = NO_SCAN;
         for (OriginStream stream : replica.getStreams()) {
-            long complete = completeByOrigin.getOrDefault(stream.getOrigin(), 0L);
-            if (!stream.getSettledKeys().hasAllKeysAbove(complete)) {
-                scanPosition = Math.min(scanPosition, complete);
+            long decidedThrough = completeByOrigin.getOrDefault(stream.getOrigin(), 0L);
+            if (!stream.getSettledKeys().hasAllKeysAbove(decidedThrough)) {
+                scanPosition = Math.min(scanPosition, decidedThrough);
             }
         }
         var keys = new LinkedHashSet<Key>();
         for (OriginStream stream : replica.getStreams()) {
-            long complete = completeByOrigin.getOrDefault(stream.getOrigin(), 0L);
-            keys.addAll(stream.getSettledKeys().listKeys(complete, scanPosition));
+            long decidedThrough = completeByOrigin.getOrDefault(stream.getOrigin(), 0L);
+            keys.addAll(stream.getSettledKeys().listKeys(decidedThrough, scanPosition));
         }
         if (keys.isEmpty() && scanPosition == NO_SCAN) {
             return null;

@@ -39,7 +39,7 @@ final class ChangeFetcher {
                 Shard shard = replica.getShard();
                 var request = new PeerMessage.ChangeListRequest(
                         shard.id(), replica.getMissedChanges().getListIds());
-                WitnessSelection.listWitnessIds(node, shard, NodeSet.EMPTY, reportingNodes)
+                ChangeListHolderSelection.listWitnessIds(node, shard, NodeSet.EMPTY, reportingNodes)
                         .forEach(id -> node.sendMessage(id, request));
             }
         }
@@ -83,8 +83,8 @@ final class ChangeFetcher {
                 && replica.getStreams().stream().anyMatch(stream -> {
                     Watermarks theirs = status.findStream(stream.getOrigin());
                     return theirs != null
-                            && Math.min(theirs.complete(), getLimit(stream))
-                                    > stream.getComplete() + node.getTimeoutMicros() / 2;
+                            && Math.min(theirs.decidedThrough(), getLimit(stream))
+                                    > stream.getDecidedThrough() + node.getTimeoutMicros() / 2;
                 });
     }
 

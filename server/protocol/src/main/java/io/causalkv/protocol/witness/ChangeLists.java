@@ -15,7 +15,7 @@ public final class ChangeLists {
     private final LocalNode node;
     private final FrontierTracker tracker;
     private final ChangeRecorder recorder;
-    private final ChangeWitness witness;
+    private final ChangeListHolder witness;
     private final ChangeFetcher fetcher;
     private long tickCount;
     private long lastLagMicros;
@@ -24,7 +24,7 @@ public final class ChangeLists {
         this.node = node;
         this.tracker = tracker;
         recorder = new ChangeRecorder(node);
-        witness = new ChangeWitness(node);
+        witness = new ChangeListHolder(node);
         fetcher = new ChangeFetcher(node, peers);
     }
 

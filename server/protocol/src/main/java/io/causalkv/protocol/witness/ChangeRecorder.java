@@ -89,7 +89,7 @@ final class ChangeRecorder {
         void selectWitness(NodeSet presentIds) {
             List<Integer> candidateIds = presentIds.stream().count() > MAX_PRESENT_COUNT
                     ? List.of()
-                    : WitnessSelection.listWitnessIds(node, shard, presentIds, reportingNodes);
+                    : ChangeListHolderSelection.listWitnessIds(node, shard, presentIds, reportingNodes);
             if (!candidateIds.contains(witnessId)) {
                 witnessId = candidateIds.isEmpty() ? NO_WITNESS : candidateIds.getFirst();
                 list.resetSentCount();

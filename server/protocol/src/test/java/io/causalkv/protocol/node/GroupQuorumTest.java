@@ -3,9 +3,9 @@ package io.causalkv.protocol.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
-import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import java.util.ArrayList;
@@ -60,11 +60,11 @@ class GroupQuorumTest {
                 Shard.NO_PARENT,
                 0,
                 Stream.of(0, 1, 2).map(Member::createFounder).toList());
-        List<RegistrarTerm> addedTerms =
-                List.of(new RegistrarTerm(3, 1, List.of(3)), new RegistrarTerm(4, 1, List.of(4)));
+        List<LeaseGrantorTerm> addedTerms =
+                List.of(new LeaseGrantorTerm(3, 1, List.of(3)), new LeaseGrantorTerm(4, 1, List.of(4)));
 
         GroupQuorum quorum = GroupQuorum.createForCluster(map.withShards(List.of(shard))
-                .withProperties(map.getProperties().withRegistrarTerms(addedTerms)));
+                .withProperties(map.getProperties().withLeaseGrantorTerms(addedTerms)));
 
         assertThat(quorum.isMetBy(IntStream.of(0, 1))).isTrue();
         assertThat(quorum.isMetBy(IntStream.of(0))).isFalse();

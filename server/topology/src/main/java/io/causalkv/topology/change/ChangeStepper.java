@@ -19,7 +19,7 @@ import java.util.Set;
  * instance may take over at any time, and merely repeats those proofs and waits. The target may change between calls. Not thread-safe.
  */
 public final class ChangeStepper {
-    /** After this time without the start of a node, the started ones become registrars without the rest. It exceeds a recovery. */
+    /** After this time without the start of a node, the started ones become lease grantors without the rest. It exceeds a recovery. */
     private static final long START_PAUSE_MICROS = 5_000_000;
 
     private final Map<Shard, Handover> handovers = new HashMap<>();
@@ -46,8 +46,8 @@ public final class ChangeStepper {
             lastStartMicros = nowMicros;
         }
         boolean expectsStarts = nowMicros - lastStartMicros < START_PAUSE_MICROS;
-        var registrars = new RegistrarChanges(current, target, reports, expectsStarts);
-        Step step = computePlacementStep(registrars, voterIds, nowMicros);
+        var leaseGrantors = new LeaseGrantorChanges(current, target, reports, expectsStarts);
+        Step step = computePlacementStep(leaseGrantors, voterIds, nowMicros);
         // A change that waits for a node to start may install no further map.
         boolean awaitsStart = step instanceof Step.Wait(List<Step.Reason> reasons)
                 && !expectsStarts
@@ -57,24 +57,24 @@ public final class ChangeStepper {
         if (!(step instanceof Step.Complete || awaitsStart)) {
             return step;
         }
-        ClusterMap next = registrars.recordTerms(current.createSuccessor(current.getShards()));
+        ClusterMap next = leaseGrantors.recordTerms(current.createSuccessor(current.getShards()));
         return next.getProperties().equals(current.getProperties()) ? step : new Step.Install(next);
     }
 
-    private Step computePlacementStep(RegistrarChanges registrars, NodeSet voterIds, long nowMicros) {
-        ClusterMap current = registrars.current();
-        Target target = registrars.target();
-        Map<Integer, NodeProgress> reports = registrars.reports();
+    private Step computePlacementStep(LeaseGrantorChanges leaseGrantors, NodeSet voterIds, long nowMicros) {
+        ClusterMap current = leaseGrantors.current();
+        Target target = leaseGrantors.target();
+        Map<Integer, NodeProgress> reports = leaseGrantors.reports();
         NodeSet liveVoterIds = voterIds.subtract(target.deadNodes());
         List<Node> retainedNodes = listDepartingNodes(current, target).stream()
-                .filter(node -> registrars.mayGrantLeases(node) || liveVoterIds.contains(node.id()))
+                .filter(node -> leaseGrantors.mayGrantLeases(node) || liveVoterIds.contains(node.id()))
                 .toList();
         ClusterMap layout = Layout.applyLayout(current, target.placement(), retainedNodes);
         if (layout.getEpoch() != current.getEpoch()) {
-            return new Step.Install(registrars.recordTerms(layout));
+            return new Step.Install(leaseGrantors.recordTerms(layout));
         }
-        if (retainedNodes.stream().anyMatch(registrars::isRegistrar)) {
-            return new Step.Install(registrars.recordTerms(current.createSuccessor(current.getShards())));
+        if (retainedNodes.stream().anyMatch(leaseGrantors::isLeaseGrantor)) {
+            return new Step.Install(leaseGrantors.recordTerms(current.createSuccessor(current.getShards())));
         }
         // Shards that have lost a copy take the copy slots first.
         List<Shard> pending = listPendingShards(current, target).stream()
@@ -87,7 +87,7 @@ public final class ChangeStepper {
             return retainedNodes.isEmpty()
                     ? new Step.Complete()
                     : new Step.Wait(retainedNodes.stream()
-                            .filter(registrars::mayGrantLeases)
+                            .filter(leaseGrantors::mayGrantLeases)
                             .map(node -> new Step.Reason(
                                     Step.Reason.NO_SHARD,
                                     node.id(),
@@ -109,7 +109,7 @@ public final class ChangeStepper {
         if (reasons.size() == pending.size()) {
             return new Step.Wait(reasons);
         }
-        return new Step.Install(registrars.recordTerms(recordDeadNodes(current.createSuccessor(shards))));
+        return new Step.Install(leaseGrantors.recordTerms(recordDeadNodes(current.createSuccessor(shards))));
     }
 
     private static ClusterMap recordDeadNodes(ClusterMap map) {

@@ -17,7 +17,7 @@ public record NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas) {
      * @param maxReceived the highest {@code received} watermark of the streams that are not sealed
      * @param awaitsCheckpoint whether a sealed stream has an entry that is not yet durable in the version store
      * @param hasGap whether the watermarks of some stream skip positions of which another member may hold writes
-     * @param completeByOrigin the {@code complete} watermark of each stream; {@link #SEALED} once it has ended
+     * @param completeByOrigin the {@code decidedThrough} watermark of each stream; {@link #SEALED} once it has ended
      * @param lackedOriginIds the origins whose writes the node may have acknowledged with another volume, and has not copied since
      * @param gapStartByUnansweredId for each member that has not verified the disk of a restarted one, the lowest position at which such a disk ended
      */

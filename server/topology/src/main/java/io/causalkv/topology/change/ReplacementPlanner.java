@@ -3,8 +3,8 @@ package io.causalkv.topology.change;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.Node;
-import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.core.map.Site;
 import io.causalkv.topology.change.SilentNode.Reason;
@@ -131,7 +131,7 @@ public record ReplacementPlanner(
         if (mayHaveRunBesideLostPeriod(nodeId)) {
             return Reason.UNVERIFIED_RESTART;
         }
-        return mayServeSiteSession(nodeId) ? Reason.REGISTRARS : null;
+        return mayServeSiteSession(nodeId) ? Reason.LEASE_GRANTORS : null;
     }
 
     /**
@@ -163,10 +163,10 @@ public record ReplacementPlanner(
                         && LossRisk.findRisk(map, shard, missingIds, reports).isPresent());
     }
 
-    /** A majority of registrars that is only cut off goes on serving, and its removal would need {@code confirm-stopped}. */
+    /** A majority of lease grantors that is only cut off goes on serving, and its removal would need {@code confirm-stopped}. */
     private boolean mayServeSiteSession(int nodeId) {
         for (Site site : map.getSites()) {
-            List<RegistrarTerm> terms = RegistrarTerm.listTerms(map, site.id());
+            List<LeaseGrantorTerm> terms = LeaseGrantorTerm.listTerms(map, site.id());
             List<Integer> currentIds = terms.getLast().nodeIds();
             if (terms.stream().anyMatch(term -> term.uninformedIds().contains(nodeId))
                     || (currentIds.contains(nodeId)

@@ -26,7 +26,7 @@ public record SilentNode(int nodeId, String name, long silenceSeconds, Reason re
                 "another replica of one of its shards is down or incomplete, so its replacement could lose writes"),
         UNVERIFIED_RESTART(
                 "a peer has restarted from a disk that only this node can verify; start it, or run 'topology replace-node' if no machine was restored from an image"),
-        REGISTRARS("its replacement waits for a majority of the registrars of a site's session"),
+        LEASE_GRANTORS("its replacement waits for a majority of the lease grantors of a site's session"),
         NO_ROOM("its site has no spare or other nodes with enough free disk space for its replicas"),
         RECEIVER_DOWN("a node that would receive its replicas does not answer"),
         NOT_JOINED("it is a new node, which its change waits for; start it or remove it"),

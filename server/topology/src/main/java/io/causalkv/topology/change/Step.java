@@ -10,7 +10,7 @@ public sealed interface Step {
     /** Commit {@code map}, whose epoch is one above the current one, and then hand it to some nodes. */
     record Install(ClusterMap map) implements Step {}
 
-    /** Ask again with newer reports. {@code reasons} has one element for each unfinished shard, or else for each removal that waits for a registrar. */
+    /** Ask again with newer reports. {@code reasons} has one element for each unfinished shard, or else for each removal that waits for a lease grantor. */
     record Wait(List<Reason> reasons) implements Step {}
 
     /** The current map is the target. */

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Member.Role;
-import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.change.NodeProgress.ReplicaProgress;
@@ -141,7 +141,7 @@ class ChangeStepperTest {
     }
 
     @Test
-    void removesARegistrarOnlyAfterItHasLearnedThatItsTermHasEnded() {
+    void removesALeaseGrantorOnlyAfterItHasLearnedThatItsTermHasEnded() {
         replaceUntil(0, Role.LEAVING);
         while (!findMember(0).isEmpty()) {
             cluster.runStep();
@@ -150,31 +150,31 @@ class ChangeStepperTest {
 
         assertThat(cluster.runStep())
                 .isEqualTo(new Step.Wait(List.of(new Step.Reason(Step.Reason.NO_SHARD, 0, Condition.REPORT))));
-        assertThat(RegistrarTerm.listTerms(cluster.map, 0))
+        assertThat(LeaseGrantorTerm.listTerms(cluster.map, 0))
                 .extracting(term -> term.nodeIds().contains(0))
                 .containsExactly(true, true, false);
 
         cluster.downNodeIds.clear();
         cluster.runToCompletion();
         ClusterMap decoded = ClusterMapCodec.fromBytes(ClusterMapCodec.toBytes(cluster.map));
-        assertThat(RegistrarTerm.listTerms(decoded, 0))
-                .isEqualTo(RegistrarTerm.listTerms(cluster.map, 0))
+        assertThat(LeaseGrantorTerm.listTerms(decoded, 0))
+                .isEqualTo(LeaseGrantorTerm.listTerms(cluster.map, 0))
                 .extracting(term -> term.nodeIds().size())
                 .containsExactly(3, 1);
     }
 
     @Test
-    void keepsTheTermOfADeadSoleRegistrarUntilItsStopIsConfirmed() {
+    void keepsTheTermOfADeadSoleLeaseGrantorUntilItsStopIsConfirmed() {
         cluster.downNodeIds.add(0);
         cluster.runChange(cluster.createPlanner().replaceNode(0, NONE).markDead(0));
 
         ClusterMap decoded = ClusterMapCodec.fromBytes(ClusterMapCodec.toBytes(cluster.map));
-        assertThat(RegistrarTerm.findUnconfirmedNodeIds(decoded, 0)).isEqualTo(NodeSet.of(0));
-        assertThat(RegistrarTerm.findUnconfirmedNodeIds(decoded, 1)).isEqualTo(NodeSet.EMPTY);
+        assertThat(LeaseGrantorTerm.findUnconfirmedNodeIds(decoded, 0)).isEqualTo(NodeSet.of(0));
+        assertThat(LeaseGrantorTerm.findUnconfirmedNodeIds(decoded, 1)).isEqualTo(NodeSet.EMPTY);
         assertThat(listTermNodeIds(0)).containsExactly(List.of(0), List.of(3));
 
-        cluster.map = RegistrarChanges.confirmStopped(cluster.map, NodeSet.of(0));
-        assertThat(RegistrarTerm.findUnconfirmedNodeIds(cluster.map, 0)).isEqualTo(NodeSet.EMPTY);
+        cluster.map = LeaseGrantorChanges.confirmStopped(cluster.map, NodeSet.of(0));
+        assertThat(LeaseGrantorTerm.findUnconfirmedNodeIds(cluster.map, 0)).isEqualTo(NodeSet.EMPTY);
         cluster.runToCompletion();
         assertThat(listTermNodeIds(0)).containsExactly(List.of(3));
     }
@@ -186,11 +186,11 @@ class ChangeStepperTest {
 
         cluster.runChange(cluster.createPlanner().replaceNode(0, NONE).markDead(0));
 
-        assertThat(RegistrarChanges.findUnconfirmedNodeIds(cluster.map)).isEqualTo(NodeSet.EMPTY);
+        assertThat(LeaseGrantorChanges.findUnconfirmedNodeIds(cluster.map)).isEqualTo(NodeSet.EMPTY);
     }
 
     @Test
-    void makesNewNodesRegistrarsOnlyAfterTheyHaveStarted() {
+    void makesNewNodesLeaseGrantorsOnlyAfterTheyHaveStarted() {
         cluster.downNodeIds.addAll(List.of(3, 4, 5));
         cluster.target = cluster.createPlanner().growSites(2, NONE).createTarget();
         for (int stepCount = 0; stepCount < 10; stepCount++) {
@@ -207,7 +207,7 @@ class ChangeStepperTest {
     }
 
     @Test
-    void makesTheStartedNodesRegistrarsWhileAnotherDoesNotStart() {
+    void makesTheStartedNodesLeaseGrantorsWhileAnotherDoesNotStart() {
         cluster.downNodeIds.add(5);
         cluster.target = cluster.createPlanner()
                 .addNode("a", NONE)
@@ -228,7 +228,7 @@ class ChangeStepperTest {
     }
 
     @Test
-    void replacesADeadRegistrarOnlyByStartedNodes() {
+    void replacesADeadLeaseGrantorOnlyByStartedNodes() {
         cluster.runChange(cluster.createPlanner().addNode("a", NONE));
         cluster.downNodeIds.addAll(List.of(0, 4));
         cluster.target =
@@ -522,8 +522,8 @@ class ChangeStepperTest {
     }
 
     private List<List<Integer>> listTermNodeIds(int siteId) {
-        return RegistrarTerm.listTerms(cluster.map, siteId).stream()
-                .map(RegistrarTerm::nodeIds)
+        return LeaseGrantorTerm.listTerms(cluster.map, siteId).stream()
+                .map(LeaseGrantorTerm::nodeIds)
                 .toList();
     }
 

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.ClusterProperties;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.Node;
-import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
@@ -86,24 +86,24 @@ class ReplacementPlannerTest {
     }
 
     @Test
-    void waitsForAMajorityOfTheRegistrars() {
+    void waitsForAMajorityOfTheLeaseGrantors() {
         silence.put(0, TIMEOUT);
         unreachableIds.addAll(List.of(1, 2));
 
-        assertWaits(Reason.REGISTRARS);
+        assertWaits(Reason.LEASE_GRANTORS);
     }
 
     @Test
-    void keepsASoleRegistrarThatHasNotReportedTheEndOfItsTerm() {
+    void keepsASoleLeaseGrantorThatHasNotReportedTheEndOfItsTerm() {
         useMap(createMap(1));
         applyChange(planner -> planner.addSpare("a", ReplacementPlannerTest::allocateAddress));
         map = map.withProperties(map.getProperties()
-                .withRegistrarTerms(List.of(
-                        new RegistrarTerm(0, 0, List.of(0), NodeSet.of(0)),
-                        new RegistrarTerm(0, 1, List.of(0, 1, 3)))));
+                .withLeaseGrantorTerms(List.of(
+                        new LeaseGrantorTerm(0, 0, List.of(0), NodeSet.of(0)),
+                        new LeaseGrantorTerm(0, 1, List.of(0, 1, 3)))));
         silence.put(0, TIMEOUT);
 
-        assertWaits(Reason.REGISTRARS);
+        assertWaits(Reason.LEASE_GRANTORS);
     }
 
     @Test

@@ -6,11 +6,11 @@ import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.BatchCounter;
 import io.causalkv.protocol.host.DurableLog;
 import io.causalkv.protocol.host.Host;
-import io.causalkv.protocol.host.HostRecord;
-import io.causalkv.protocol.host.HostRecordStore;
 import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.host.PeerNetwork;
-import io.causalkv.protocol.host.SitePastMirror;
+import io.causalkv.protocol.host.SiteContextMirror;
+import io.causalkv.protocol.host.Superblock;
+import io.causalkv.protocol.host.SuperblockStore;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.runtime.Environment;
 import io.causalkv.simulator.runtime.EventQueue;
@@ -121,8 +121,8 @@ final class NodeProcess {
         };
     }
 
-    private SitePastMirror createMirror(Map<Integer, Context> pastsBySiteId, HostProfile profile) {
-        return new SitePastMirror() {
+    private SiteContextMirror createMirror(Map<Integer, Context> pastsBySiteId, HostProfile profile) {
+        return new SiteContextMirror() {
             @Override
             public @Nullable Context findPast(int siteId) {
                 return pastsBySiteId.get(siteId);
@@ -138,23 +138,23 @@ final class NodeProcess {
         };
     }
 
-    private @Nullable HostRecordStore createRecordStore(SimulatedNode node, HostProfile profile) {
-        HostRecord initialRecord = node.getHostRecord();
+    private @Nullable SuperblockStore createRecordStore(SimulatedNode node, HostProfile profile) {
+        Superblock initialRecord = node.getSuperblock();
         if (initialRecord == null) {
             return null;
         }
-        return new HostRecordStore() {
+        return new SuperblockStore() {
             private BatchCounter requestedCounter = BatchCounter.EMPTY;
 
             @Override
-            public HostRecord getInitialRecord() {
+            public Superblock getInitialRecord() {
                 return initialRecord;
             }
 
             @Override
-            public void saveRecord(HostRecord record, Runnable onSaved) {
+            public void saveRecord(Superblock record, Runnable onSaved) {
                 loop.scheduleAfter(profile.diskLatencyMicros(), () -> {
-                    node.setHostRecord(record);
+                    node.setSuperblock(record);
                     onSaved.run();
                 });
             }

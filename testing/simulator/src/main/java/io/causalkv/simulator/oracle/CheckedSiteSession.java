@@ -7,7 +7,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.request.Refusal;
-import io.causalkv.protocol.site.Registrars;
+import io.causalkv.protocol.site.LeaseGrantors;
 import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.protocol.site.SiteSession.Access;
 import io.causalkv.simulator.host.SimulatedClient;
@@ -35,20 +35,20 @@ public final class CheckedSiteSession {
     private final WriteLedger ledger;
     private final OperationListener listener;
     private final FaultHistory faults;
-    private final CausalPast sitePast;
-    private final RebootedRegistrars rebootedRegistrars;
+    private final CausalPast siteContext;
+    private final RebootedLeaseGrantors rebootedLeaseGrantors;
     private int commandCount;
 
     /** Availability is judged at healthy nodes, unless {@code listener} is {@link OperationListener#NONE}. */
     public CheckedSiteSession(
             SimulatedCluster cluster, WriteLedger ledger, OperationListener listener, FaultHistory faults, int siteId) {
-        rebootedRegistrars = new RebootedRegistrars(cluster, faults, siteId);
+        rebootedLeaseGrantors = new RebootedLeaseGrantors(cluster, faults, siteId);
         this.faults = faults;
         this.cluster = cluster;
         this.ledger = ledger;
         this.listener = listener;
         environment = cluster.getEnvironment();
-        sitePast = ledger.createEmptyPast();
+        siteContext = ledger.createEmptyPast();
     }
 
     /**
@@ -80,7 +80,7 @@ public final class CheckedSiteSession {
         private final long timeoutMicros;
         private final Supplier<Operation> operationSupplier;
         private final SiteSession.Listener onAnswer;
-        private final CausalPast past = sitePast.copyPast();
+        private final CausalPast past = siteContext.copyPast();
         private final long startMicros = environment.getNowMicros();
         private final String name;
         private final @Nullable ProtocolNode process;
@@ -106,7 +106,7 @@ public final class CheckedSiteSession {
         @Override
         public void handleReadFailed(
                 long readStartMicros, List<Key> keys, CausalPast readPast, Context token, Failure failure) {
-            if (faults.isHealthy(node) && !rebootedRegistrars.explainsRefusal(keys, failure.code())) {
+            if (faults.isHealthy(node) && !rebootedLeaseGrantors.explainsRefusal(keys, failure.code())) {
                 listener.handleReadFailed(readStartMicros, keys, readPast, token, failure);
             }
         }
@@ -164,7 +164,7 @@ public final class CheckedSiteSession {
         private void shareResult(SiteSession session, SessionState state) {
             session.shareResult(state.getInherited(), state.getVersionFloor(), refusal -> {
                 if (refusal == null) {
-                    sitePast.uniteWith(past);
+                    siteContext.uniteWith(past);
                 }
                 environment.events().scheduleAfter(0, () -> endCommand(refusal));
             });
@@ -206,12 +206,12 @@ public final class CheckedSiteSession {
         }
 
         private boolean mustBeAnswered() {
-            Registrars registrars =
-                    Registrars.selectFor(cluster.getMap(), node.getEndpoint().siteId());
+            LeaseGrantors leaseGrantors =
+                    LeaseGrantors.selectFor(cluster.getMap(), node.getEndpoint().siteId());
             return startMicros - faults.getLastChangeMicros() >= LivenessChecker.TRANSITION_MICROS
                     && faults.isHealthy(node)
-                    && registrars.hasMajority(id -> faults.isHealthy(cluster.getNode(id)))
-                    && (getAccess() == Access.READ || rebootedRegistrars.hasTrustedMajority());
+                    && leaseGrantors.hasMajority(id -> faults.isHealthy(cluster.getNode(id)))
+                    && (getAccess() == Access.READ || rebootedLeaseGrantors.hasTrustedMajority());
         }
     }
 }

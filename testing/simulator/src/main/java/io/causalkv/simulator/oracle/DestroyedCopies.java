@@ -23,7 +23,7 @@ public final class DestroyedCopies implements ClusterObserver {
      * The faults of one shard, as sets of node ids.
      *
      * @param followedOriginIds the origins whose writes a temporary disk may have acknowledged
-     * @param listedOriginIds those of which a remounted node assumes that, from its host record
+     * @param listedOriginIds those of which a remounted node assumes that, from its superblock
      * @param damagedIds the nodes whose blocks were damaged while a member had a temporary disk, whose volume may lack those rows
      */
     private record ShardFaults(Shard shard, BitSet followedOriginIds, BitSet listedOriginIds, BitSet damagedIds) {
@@ -52,7 +52,7 @@ public final class DestroyedCopies implements ClusterObserver {
                 .toList();
     }
 
-    /** Records that the disk of {@code node}, or the host record that vouches for it, will never return. */
+    /** Records that the disk of {@code node}, or the superblock that vouches for it, will never return. */
     public void recordDestroyedDisk(SimulatedNode node) {
         destroyedIds.set(node.getId());
     }
@@ -137,7 +137,7 @@ public final class DestroyedCopies implements ClusterObserver {
 
     /**
      * Returns whether the shard may refuse its keys until a loss is accepted. Two such cases lose no write: a forced removal
-     * does not wait for another member's volume, and a host record lists an origin before the temporary disk has
+     * does not wait for another member's volume, and a superblock lists an origin before the temporary disk has
      * followed it. The second is an avoidable refusal.
      */
     public boolean canNeedOperator(int shardId) {

@@ -131,7 +131,7 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
         return classifier.getHealthyReplicas(key).stream().allMatch(node -> {
             Watermarks watermarks = ReplicaContents.findWatermarks(node, origin, key);
             return watermarks != null
-                    && watermarks.complete() + transitionMicros
+                    && watermarks.decidedThrough() + transitionMicros
                             < node.getProtocol().getDiagnostics().frontier().getLimit(origin);
         });
     }

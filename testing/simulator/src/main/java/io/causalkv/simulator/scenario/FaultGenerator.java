@@ -35,7 +35,7 @@ final class FaultGenerator {
             PeerMessage.Status.class,
             PeerMessage.TransferChunk.class,
             PeerMessage.TransferAcknowledge.class,
-            PeerMessage.HandoffReply.class,
+            PeerMessage.DependencyForwarded.class,
             PeerMessage.MapUpdate.class);
 
     private final SeededRandom random;

@@ -14,7 +14,7 @@ public enum ScenarioKind {
     TOPOLOGY_CHANGE(10),
     /** Repeated damage to blocks, logs and checkpoints during imports, rollbacks, catch-ups and topology changes. */
     REPEATED_DAMAGE(0),
-    /** Most users have no token, while their site's registrars restart, lose their records, are cut off and are replaced. */
+    /** Most users have no token, while their site's lease grantors restart, lose their records, are cut off and are replaced. */
     SITE_SESSION(0),
     /** Nodes die, pause or are cut off while groups reboot. They are replaced automatically, and return during or after that. */
     DEAD_NODES(0),

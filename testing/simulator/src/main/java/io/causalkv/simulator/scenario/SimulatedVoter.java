@@ -7,8 +7,8 @@ import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.runtime.Environment;
 import io.causalkv.topology.change.DiskUsage;
+import io.causalkv.topology.change.LeaseGrantorChanges;
 import io.causalkv.topology.change.NodeProgress;
-import io.causalkv.topology.change.RegistrarChanges;
 import io.causalkv.topology.change.ReplacementPlanner;
 import io.causalkv.topology.change.SilenceTracker;
 import io.causalkv.topology.change.Target;
@@ -42,9 +42,9 @@ final class SimulatedVoter {
     Target planReplacement(Target target, Map<Integer, NodeProgress> reports) {
         ClusterMap map = cluster.getMap();
         Environment environment = cluster.getEnvironment();
-        NodeSet unconfirmedIds = RegistrarChanges.findUnconfirmedNodeIds(map);
+        NodeSet unconfirmedIds = LeaseGrantorChanges.findUnconfirmedNodeIds(map);
         NodeSet silentIds = findSilentNodeIds();
-        if (map.getProperties().registrarTerms().stream()
+        if (map.getProperties().leaseGrantorTerms().stream()
                 .anyMatch(term -> 2
                                 * term.uninformedIds().intersectWith(unconfirmedIds).stream()
                                         .count()

@@ -7,7 +7,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.message.PeerMessage;
-import io.causalkv.protocol.site.Registrars;
+import io.causalkv.protocol.site.LeaseGrantors;
 import io.causalkv.simulator.runtime.SeededRandom;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
@@ -16,20 +16,20 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Draws faults of the registrars of {@link Scenario#SESSION_SITE_ID}. */
+/** Draws faults of the lease grantors of {@link Scenario#SESSION_SITE_ID}. */
 final class SiteFaultGenerator {
     private static final List<NodeAction> RESTART_ACTIONS =
             List.of(NodeAction.POWER_LOSS, NodeAction.WIPE, NodeAction.OLD_DISK, NodeAction.LOST_SITE_PASTS);
 
     private final SeededRandom random;
     private final ClusterMap map;
-    private final List<Integer> registrarIds;
+    private final List<Integer> leaseGrantorIds;
     private final List<Fault> faults = new ArrayList<>();
 
     SiteFaultGenerator(SeededRandom random, ClusterMap map) {
         this.random = random;
         this.map = map;
-        registrarIds = Registrars.selectFor(map, Scenario.SESSION_SITE_ID).nodeIds().stream()
+        leaseGrantorIds = LeaseGrantors.selectFor(map, Scenario.SESSION_SITE_ID).nodeIds().stream()
                 .boxed()
                 .toList();
     }
@@ -56,7 +56,8 @@ final class SiteFaultGenerator {
         for (int remainingCount = random.nextInt(1, 4); remainingCount > 0; remainingCount--) {
             var suspension = new Fault(
                     NodeAction.SUSPEND,
-                    Scope.ofNodes(random.drawSample(registrarIds, random.nextInt(1, (registrarIds.size() + 3) / 2))),
+                    Scope.ofNodes(
+                            random.drawSample(leaseGrantorIds, random.nextInt(1, (leaseGrantorIds.size() + 3) / 2))),
                     endMicros + random.drawBetween(MILLISECOND, 2 * SECOND),
                     random.drawBetween(500 * MILLISECOND, 4 * SECOND));
             faults.add(suspension);
@@ -92,7 +93,7 @@ final class SiteFaultGenerator {
         LinkAction action = LinkAction.dropMessages(pair.invertScope(), Direction.OUTBOUND)
                 .restrictToType(PeerMessage.ShardMessage.class);
         faults.add(new Fault(action, pair, startMicros, leadMicros));
-        faults.add(new Fault(NodeAction.COPY_DISK, Scope.ofNodes(registrarIds), startMicros, 1));
+        faults.add(new Fault(NodeAction.COPY_DISK, Scope.ofNodes(leaseGrantorIds), startMicros, 1));
         faults.add(new Fault(
                 random.drawElement(RESTART_ACTIONS),
                 Scope.ofNodes(pairIds.getFirst()),
@@ -106,14 +107,15 @@ final class SiteFaultGenerator {
         return failureMicros;
     }
 
-    /** Some or all registrars restart repeatedly, each with its own loss. */
+    /** Some or all lease grantors restart repeatedly, each with its own loss. */
     private void addRestarts(long firstStartMicros) {
         long endMicros = firstStartMicros;
         for (int remainingCount = random.nextInt(1, 4); remainingCount > 0; remainingCount--) {
             long startMicros = endMicros + random.nextLong(random.drawOne(100 * MILLISECOND, 3 * SECOND));
             long durationMicros = random.drawBetween(MILLISECOND, SECOND);
-            int failedCount = random.nextBoolean() ? registrarIds.size() : random.nextInt(1, registrarIds.size() + 1);
-            for (int nodeId : random.drawSample(registrarIds, failedCount)) {
+            int failedCount =
+                    random.nextBoolean() ? leaseGrantorIds.size() : random.nextInt(1, leaseGrantorIds.size() + 1);
+            for (int nodeId : random.drawSample(leaseGrantorIds, failedCount)) {
                 faults.add(new Fault(
                         random.drawElement(RESTART_ACTIONS), Scope.ofNodes(nodeId), startMicros, durationMicros));
             }

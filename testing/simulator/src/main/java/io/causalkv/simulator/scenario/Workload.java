@@ -210,7 +210,7 @@ public final class Workload {
                     node,
                     client,
                     EngineConfig.DEFAULT.timeoutMicros(),
-                    // A lease for writes proves that the registrars have recovered the past.
+                    // A lease for writes proves that the lease grantors have recovered the past.
                     () -> new CheckedSiteSession.Operation(Access.WRITE, (session, onDone) -> {
                         Key key = drawKey();
                         session.getValue(key, expectSuccess(List.of(key), onDone));

@@ -8,10 +8,10 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * The time origins that a node has logged. It decides whether a {@link Stamp} may be from a period that an image has lost, in which
+ * The clock epochs that a node has logged. It decides whether a {@link Stamp} may be from a period that an image has lost, in which
  * nodes can have restarted and opened other gaps.
  */
-public final class TimeOrigins {
+public final class ClockEpochs {
     private static final int MAX_EARLIER_ORIGIN_COUNT = 4096;
     private static final int MAX_FINAL_STATE_COUNT = 16;
 
@@ -26,9 +26,9 @@ public final class TimeOrigins {
     /** A checkpoint does not keep these. */
     private final TreeMap<Long, FinalState> statesByEarlierOrigin = new TreeMap<>();
 
-    private long currentMicros = Stamp.OLDEST.timeOriginMicros() + 1;
+    private long currentMicros = Stamp.OLDEST.clockEpochMicros() + 1;
 
-    /** Returns the logged time origin, or a position above that of {@link Stamp#OLDEST} if no release has logged one. */
+    /** Returns the logged clock epoch, or a position above that of {@link Stamp#OLDEST} if no release has logged one. */
     public long getCurrentMicros() {
         return currentMicros;
     }
@@ -58,23 +58,23 @@ public final class TimeOrigins {
         return List.copyOf(earlierOrigins.tailSet(minStart, false));
     }
 
-    /** Returns whether {@code stamp} names a time origin other than the current one. */
+    /** Returns whether {@code stamp} names a clock epoch other than the current one. */
     boolean isOtherOrigin(Stamp stamp) {
-        return stamp.timeOriginMicros() != 0 && stamp.timeOriginMicros() != currentMicros;
+        return stamp.clockEpochMicros() != 0 && stamp.clockEpochMicros() != currentMicros;
     }
 
     /**
-     * Returns whether {@code stamp} has another time origin, and may be from a node that did not know {@code range} of {@code origin}.
+     * Returns whether {@code stamp} has another clock epoch, and may be from a node that did not know {@code range} of {@code origin}.
      *
-     * @param maxOriginMicros a higher time origin counts as one that this node has yet to log
-     * @param namesKnownGap whether a range of the table, with another time origin, ends at the stamp's {@code gapEnd}. Otherwise that can be a gap of the lost period
+     * @param maxOriginMicros a higher clock epoch counts as one that this node has yet to log
+     * @param namesKnownGap whether a range of the table, with another clock epoch, ends at the stamp's {@code gapEnd}. Otherwise that can be a gap of the lost period
      */
     boolean mayBeIssuedWithoutGap(
             Stamp stamp, int origin, GapTable.Range range, long maxOriginMicros, boolean namesKnownGap) {
         if (!isOtherOrigin(stamp)) {
             return false;
         }
-        long stampMicros = stamp.timeOriginMicros();
+        long stampMicros = stamp.clockEpochMicros();
         // Only a gap inside which cluster time has restarted can end below lost writes.
         long restartMicros = findRestart(range);
         boolean hasRestart = restartMicros != Long.MAX_VALUE;
@@ -109,14 +109,14 @@ public final class TimeOrigins {
 
     /**
      * Returns the origin of a restart of cluster time inside {@code range}, or {@link Long#MAX_VALUE} if there was none. This node may
-     * have been down at that restart, so for a range without a time origin the next logged one stands for it.
+     * have been down at that restart, so for a range without a clock epoch the next logged one stands for it.
      */
     private long findRestart(GapTable.Range range) {
-        if (range.timeOriginMicros() > range.start()) {
-            return range.timeOriginMicros();
+        if (range.clockEpochMicros() > range.start()) {
+            return range.clockEpochMicros();
         }
         long loggedMicros = findNextOrigin(range.start() + 1);
-        return loggedMicros < range.end() || !range.hasTimeOrigin() ? loggedMicros : Long.MAX_VALUE;
+        return loggedMicros < range.end() || !range.hasClockEpoch() ? loggedMicros : Long.MAX_VALUE;
     }
 
     /** Returns the lowest known origin at or above {@code position}, or {@link Long#MAX_VALUE}. */

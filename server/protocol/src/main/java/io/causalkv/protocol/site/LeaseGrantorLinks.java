@@ -8,15 +8,15 @@ import io.causalkv.protocol.site.SiteSession.Access;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
-/** What one holder has received from the current incarnation of each registrar, by the registrar's index. */
-final class RegistrarLinks {
+/** What one holder has received from the current incarnation of each lease grantor, by the lease grantor's index. */
+final class LeaseGrantorLinks {
     /** Below every {@link Grant#reportTag} and every monotonic time. */
     static final long NONE = Long.MIN_VALUE / 2;
 
     private final SiteEnvironment environment;
-    private final Registrars registrars;
+    private final LeaseGrantors leaseGrantors;
     private final long holderId;
-    private final int[] registrarIds;
+    private final int[] leaseGrantorIds;
     private final Grant[] newestGrants;
     private final long[] answeredTags;
     private final long[] confirmedSequences;
@@ -25,16 +25,16 @@ final class RegistrarLinks {
     private final long[] majorityTags = {NONE, NONE};
     private final long[] majorityAnswersMicros = {NONE, NONE};
 
-    RegistrarLinks(SiteEnvironment environment, Registrars registrars) {
+    LeaseGrantorLinks(SiteEnvironment environment, LeaseGrantors leaseGrantors) {
         this.environment = environment;
-        this.registrars = registrars;
+        this.leaseGrantors = leaseGrantors;
         holderId = environment.node().host().random().nextLong();
-        registrarIds = registrars.nodeIds().stream().toArray();
-        newestGrants = new Grant[registrarIds.length];
+        leaseGrantorIds = leaseGrantors.nodeIds().stream().toArray();
+        newestGrants = new Grant[leaseGrantorIds.length];
         Arrays.fill(newestGrants, new Grant(holderId, NONE, 0, 0, 0, Context.EMPTY, null));
-        answeredTags = new long[registrarIds.length];
+        answeredTags = new long[leaseGrantorIds.length];
         Arrays.fill(answeredTags, NONE);
-        confirmedSequences = new long[registrarIds.length];
+        confirmedSequences = new long[leaseGrantorIds.length];
     }
 
     long getHolderId() {
@@ -42,17 +42,17 @@ final class RegistrarLinks {
     }
 
     int getCount() {
-        return registrarIds.length;
+        return leaseGrantorIds.length;
     }
 
-    /** Returns a negative number if {@code nodeId} is no registrar. */
+    /** Returns a negative number if {@code nodeId} is no lease grantor. */
     int findIndex(int nodeId) {
-        return Arrays.binarySearch(registrarIds, nodeId);
+        return Arrays.binarySearch(leaseGrantorIds, nodeId);
     }
 
     boolean isAtOwnSite(int index) {
-        Node registrar = environment.node().getMap().findNode(registrarIds[index]);
-        return registrar != null && registrar.siteId() == registrars.siteId();
+        Node leaseGrantor = environment.node().getMap().findNode(leaseGrantorIds[index]);
+        return leaseGrantor != null && leaseGrantor.siteId() == leaseGrantors.siteId();
     }
 
     Grant getNewestGrant(int index) {
@@ -63,7 +63,7 @@ final class RegistrarLinks {
         return answeredTags[index];
     }
 
-    /** As {@link #getAnsweredTag}, but {@link #NONE} for a registrar that has not recovered the past. */
+    /** As {@link #getAnsweredTag}, but {@link #NONE} for a lease grantor that has not recovered the past. */
     long getRecoveredTag(int index) {
         return newestGrants[index].lostPastBound() == null ? answeredTags[index] : NONE;
     }
@@ -95,16 +95,16 @@ final class RegistrarLinks {
         setMajorityTag(Access.WRITE, findMajorityValue(this::getRecoveredTag));
     }
 
-    /** Returns the highest value that a majority of the registrars has reached. A site that is being removed has none. */
+    /** Returns the highest value that a majority of the lease grantors has reached. A site that is being removed has none. */
     long findMajorityValue(IntToLongFunction valueByIndex) {
-        long[] sorted = new long[registrarIds.length];
+        long[] sorted = new long[leaseGrantorIds.length];
         Arrays.setAll(sorted, valueByIndex);
         Arrays.sort(sorted);
         return sorted.length == 0 ? NONE : sorted[(sorted.length - 1) / 2];
     }
 
     void sendMessage(int index, SiteSessionMessage message) {
-        environment.sendMessage(registrarIds[index], registrars, message);
+        environment.sendMessage(leaseGrantorIds[index], leaseGrantors, message);
     }
 
     private void setMajorityTag(Access access, long tag) {

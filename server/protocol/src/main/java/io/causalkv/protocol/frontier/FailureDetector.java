@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** The failure detection of reports and summaries. */
-final class Expiry {
-    private Expiry() {}
+final class FailureDetector {
+    private FailureDetector() {}
 
     /**
      * Returns the elements that have not timed out. In the half timeout after one times out, those that have been

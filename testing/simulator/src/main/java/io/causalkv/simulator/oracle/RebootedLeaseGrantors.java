@@ -4,7 +4,7 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
-import io.causalkv.protocol.site.Registrars;
+import io.causalkv.protocol.site.LeaseGrantors;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import java.util.BitSet;
@@ -13,10 +13,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The registrars of one site that have rebooted, and that the injected faults have not allowed to recover since. Nothing
+ * The lease grantors of one site that have rebooted, and that the injected faults have not allowed to recover since. Nothing
  * tells them from an image of their machine, which may have lost a part of the site's past.
  */
-final class RebootedRegistrars {
+final class RebootedLeaseGrantors {
     private static final long POLL_INTERVAL_MICROS = 100 * MILLISECOND;
 
     private final SimulatedCluster cluster;
@@ -25,23 +25,23 @@ final class RebootedRegistrars {
     private final Map<Integer, Integer> rebootCountsByNodeId = new HashMap<>();
     private final BitSet unrecoveredIds = new BitSet();
 
-    RebootedRegistrars(SimulatedCluster cluster, FaultHistory faults, int siteId) {
+    RebootedLeaseGrantors(SimulatedCluster cluster, FaultHistory faults, int siteId) {
         this.cluster = cluster;
         this.faults = faults;
         this.siteId = siteId;
         cluster.getEnvironment().events().scheduleRepeating(POLL_INTERVAL_MICROS, this::pollFaults);
     }
 
-    /** Returns whether a majority of the registrars is healthy, and has no reason to doubt its records. */
+    /** Returns whether a majority of the lease grantors is healthy, and has no reason to doubt its records. */
     boolean hasTrustedMajority() {
-        return Registrars.selectFor(cluster.getMap(), siteId).hasMajority(this::isTrusted);
+        return LeaseGrantors.selectFor(cluster.getMap(), siteId).hasMajority(this::isTrusted);
     }
 
     /** Returns whether the open bug of journal/bugs/rebooted_site_refuses_session.md explains a read's refusal with {@code code}. */
     boolean explainsRefusal(List<Key> keys, ErrorCode code) {
         return code == ErrorCode.REPLICA_BEHIND
                 && !hasTrustedMajority()
-                && Registrars.selectFor(cluster.getMap(), siteId).nodeIds().stream()
+                && LeaseGrantors.selectFor(cluster.getMap(), siteId).nodeIds().stream()
                         .anyMatch(unrecoveredIds::get)
                 && keys.stream().map(cluster::getReplicas).anyMatch(this::canHaveUndecidedPositions);
     }
@@ -52,7 +52,7 @@ final class RebootedRegistrars {
                 && replicas.stream().filter(faults::hasHadOutage).count() >= 2;
     }
 
-    /** A registrar recovers while no node is down, or from a trusted member of every majority. */
+    /** A lease grantor recovers while no node is down, or from a trusted member of every majority. */
     private void pollFaults() {
         for (SimulatedNode node : cluster.getNodes()) {
             if (node.getRebootCount() != rebootCountsByNodeId.getOrDefault(node.getId(), 0)) {
@@ -64,7 +64,7 @@ final class RebootedRegistrars {
         if (!unrecoveredIds.isEmpty()
                 && steadyMicros >= LivenessChecker.TRANSITION_MICROS
                 && (cluster.getNodes().stream().allMatch(faults::isHealthy)
-                        || !Registrars.selectFor(cluster.getMap(), siteId).hasMajority(id -> !isTrusted(id)))) {
+                        || !LeaseGrantors.selectFor(cluster.getMap(), siteId).hasMajority(id -> !isTrusted(id)))) {
             cluster.getNodes().stream().filter(faults::isHealthy).forEach(node -> unrecoveredIds.clear(node.getId()));
         }
     }

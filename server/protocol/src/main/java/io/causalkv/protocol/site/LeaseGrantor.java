@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * <p>Additions to the past are confirmed in <em>rounds</em>, one at a time. A round ends when its record is durable. At feature
  * level 4 it also sends the past to all holders, and waits until each has acknowledged it or has outlived its holder.
  */
-final class Registrar {
+final class LeaseGrantor {
     private static final class Holder {
         private final long id;
         private final int nodeId;
@@ -57,10 +57,10 @@ final class Registrar {
 
     private final SiteEnvironment environment;
     private final LocalNode node;
-    private final Registrars registrars;
+    private final LeaseGrantors leaseGrantors;
     private final long incarnation;
     private final Map<Long, Holder> holdersById = new TreeMap<>();
-    private final RegistrarRecovery recovery;
+    private final LeaseGrantorRecovery recovery;
     private Phase phase = Phase.RECOVERING;
     private Context past;
     private Context roundPast = Context.EMPTY;
@@ -74,9 +74,10 @@ final class Registrar {
     private int tickRoundCount;
     private boolean saved;
 
-    Registrar(SiteEnvironment environment, Registrars registrars, Context past, RegistrarRecovery recovery) {
+    LeaseGrantor(
+            SiteEnvironment environment, LeaseGrantors leaseGrantors, Context past, LeaseGrantorRecovery recovery) {
         this.environment = environment;
-        this.registrars = registrars;
+        this.leaseGrantors = leaseGrantors;
         this.past = past;
         this.recovery = recovery;
         node = environment.node();
@@ -84,7 +85,7 @@ final class Registrar {
         round = incarnation;
     }
 
-    /** Returns whether the registrar has recovered the past, and has saved it since. */
+    /** Returns whether the lease grantor has recovered the past, and has saved it since. */
     boolean hasSavedPast() {
         return saved;
     }
@@ -128,7 +129,7 @@ final class Registrar {
 
     private Holder getHolder(int senderId, long holderId) {
         if (isRecovering() && (!holdersById.containsKey(holderId) || recovery.isWithinNormalDuration())) {
-            environment.sendMessage(senderId, registrars, new SiteSessionMessage.Recovering());
+            environment.sendMessage(senderId, leaseGrantors, new SiteSessionMessage.Recovering());
         }
         return holdersById.computeIfAbsent(holderId, id -> new Holder(id, senderId));
     }
@@ -161,8 +162,8 @@ final class Registrar {
         advanceRounds();
     }
 
-    /** Ends the registrar's part, at the end of its term. It confirms and logs nothing more. */
-    void stopRegistrar() {
+    /** Ends the lease grantor's part, at the end of its term. It confirms and logs nothing more. */
+    void stopLeaseGrantor() {
         holdersById.clear();
         phase = Phase.STOPPED;
     }
@@ -204,7 +205,7 @@ final class Registrar {
         }
         boolean starts = roundState == RoundState.FINISHED
                 && (!past.equals(roundPast) || (phase == Phase.RECOVERED && !isRoundRecovered))
-                && tickRoundCount < registrars.getBroadcastsPerTick();
+                && tickRoundCount < leaseGrantors.getBroadcastsPerTick();
         if (starts) {
             startRound();
         }
@@ -230,9 +231,9 @@ final class Registrar {
             holder.grantOutdated |= holder.hasLease;
         }
         if (isRoundRecovered) {
-            environment.records().savePast(registrars, roundPast, this::handleRoundSaved);
+            environment.records().savePast(leaseGrantors, roundPast, this::handleRoundSaved);
         } else {
-            environment.records().savePartialPast(registrars, roundPast, this::handleRoundSaved);
+            environment.records().savePartialPast(leaseGrantors, roundPast, this::handleRoundSaved);
         }
     }
 
@@ -266,7 +267,7 @@ final class Registrar {
             holder.nextResendMicros = node.getMonotonicMicros() + environment.getResendIntervalMicros();
             environment.sendMessage(
                     holder.nodeId,
-                    registrars,
+                    leaseGrantors,
                     new SiteSessionMessage.Grant(
                             holder.id,
                             holder.reportTag,

@@ -1,15 +1,15 @@
 package io.causalkv.protocol.host;
 
-/** Keeps the {@link HostRecord} on storage that survives a change of the data volume. */
-public interface HostRecordStore {
-    /** Returns what the node's earlier starts have saved, or {@link HostRecord#EMPTY}. */
-    HostRecord getInitialRecord();
+/** Keeps the {@link Superblock} on storage that survives a change of the data volume. */
+public interface SuperblockStore {
+    /** Returns what the node's earlier starts have saved, or {@link Superblock#EMPTY}. */
+    Superblock getInitialRecord();
 
     /**
      * Replaces the record atomically, and repeats a failed write. {@code onSaved} runs on the node's thread once the
      * record is durable. At most one call is in flight.
      */
-    void saveRecord(HostRecord record, Runnable onSaved);
+    void saveRecord(Superblock record, Runnable onSaved);
 
     /** Returns what the node's earlier starts have saved, or {@link BatchCounter#EMPTY}. */
     BatchCounter getInitialCounter();

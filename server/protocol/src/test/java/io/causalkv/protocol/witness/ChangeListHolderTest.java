@@ -13,7 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ChangeWitnessTest {
+class ChangeListHolderTest {
     private static final int SENDER_ID = 1;
     private static final int PART_DOT_COUNT = 100_000;
 
@@ -31,7 +31,7 @@ class ChangeWitnessTest {
                 stalled.random(),
                 stalled.events());
         // The budget is 262,144 dots.
-        var witness = new ChangeWitness(
+        var witness = new ChangeListHolder(
                 LocalNode.create(0, StalledHost.MAP, ProtocolConfig.DEFAULT.withMaxUnsettledBytes(32 << 20), host));
 
         for (int shardId = 0; shardId < 8; shardId++) {

@@ -13,10 +13,10 @@ import java.util.stream.Collectors;
  *
  * @param positionByOrigin has no entry for the restarted node
  */
-record RequirementBarrier(Map<Integer, Long> positionByOrigin) {
+record MarkerBarrier(Map<Integer, Long> positionByOrigin) {
     /** {@code statuses} must be from after the restart of {@code restartedId}, and no target is above {@code maxPosition}. */
-    static RequirementBarrier computeBarrier(Collection<ReplicaStatus> statuses, int restartedId, long maxPosition) {
-        return new RequirementBarrier(statuses.stream()
+    static MarkerBarrier computeBarrier(Collection<ReplicaStatus> statuses, int restartedId, long maxPosition) {
+        return new MarkerBarrier(statuses.stream()
                 .flatMap(status -> status.streams().stream())
                 .filter(watermarks -> watermarks.origin() != restartedId)
                 .collect(Collectors.toMap(

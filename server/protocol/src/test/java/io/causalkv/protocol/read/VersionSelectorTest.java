@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** One key with a write at position 100, one at 300 that depends on another origin, and an undecided one at 500. */
-class GateTest {
+class VersionSelectorTest {
     private static final int ORIGIN = 1;
     private static final int OTHER_ORIGIN = 2;
     private static final long NO_WRITE = -1;
@@ -98,7 +98,7 @@ class GateTest {
 
     private long selectPosition(Context context, Context frontier, boolean showsOptional) {
         Replica replica = state.getReplicas().getFirst();
-        UnsettledWrite write = new Gate(replica, context, frontier).selectWrite(KEY, showsOptional);
+        UnsettledWrite write = new VersionSelector(replica, context, frontier).selectWrite(KEY, showsOptional);
         return write == null ? NO_WRITE : write.getPosition();
     }
 

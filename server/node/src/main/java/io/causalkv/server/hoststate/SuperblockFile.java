@@ -3,8 +3,8 @@ package io.causalkv.server.hoststate;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.host.BatchCounter;
 import io.causalkv.protocol.host.DurableLog;
-import io.causalkv.protocol.host.HostRecord;
-import io.causalkv.protocol.host.HostRecordStore;
+import io.causalkv.protocol.host.Superblock;
+import io.causalkv.protocol.host.SuperblockStore;
 import io.causalkv.storage.io.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,15 +22,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the {@link HostRecord} in a file beside the {@link FirstStartMarker}: three numbers, a bit set and a CRC-32C. A {@link BatchCounterFile} beside it has the counter. */
-public final class HostRecordFile implements HostRecordStore, AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(HostRecordFile.class);
+/** Keeps the {@link Superblock} in a file beside the {@link FirstStartMarker}: three numbers, a bit set and a CRC-32C. A {@link BatchCounterFile} beside it has the counter. */
+public final class SuperblockFile implements SuperblockStore, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SuperblockFile.class);
     private static final int MIN_BYTE_COUNT = 3 * Long.BYTES + Integer.BYTES;
     private static final long RETRY_DELAY_SECONDS = 5;
     private static final Duration COUNTER_RETRY_DELAY = Duration.ofSeconds(30);
 
     private final Path file;
-    private final HostRecord initialRecord;
+    private final Superblock initialRecord;
     private final Executor blockingExecutor;
     private final Executor nodeExecutor;
     private final BatchCounterFile counterFile;
@@ -39,7 +39,7 @@ public final class HostRecordFile implements HostRecordStore, AutoCloseable {
     private final ExecutorService counterExecutor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("batch-counter").daemon().factory());
 
-    private HostRecordFile(
+    private SuperblockFile(
             Path file, Path counterPath, boolean isRestored, Executor blockingExecutor, Executor nodeExecutor)
             throws IOException {
         this.file = file;
@@ -54,7 +54,7 @@ public final class HostRecordFile implements HostRecordStore, AutoCloseable {
         counterWriter = new CounterWriter(counterFile);
         Path volatilePath = counterFile.getVolatilePath();
         timeFile = new VolatileTimeFile(
-                volatilePath == null ? null : getTimePath(volatilePath), HostRecordFile::getMonotonicMicros);
+                volatilePath == null ? null : getTimePath(volatilePath), SuperblockFile::getMonotonicMicros);
     }
 
     /**
@@ -62,7 +62,7 @@ public final class HostRecordFile implements HostRecordStore, AutoCloseable {
      *
      * @param isRestored whether to record first that the machine has been restored from an image
      */
-    public static @Nullable HostRecordFile openFile(
+    public static @Nullable SuperblockFile openFile(
             Path markerFile, boolean isRestored, Executor blockingExecutor, Executor nodeExecutor) throws IOException {
         Path file = markerFile.resolveSibling(markerFile.getFileName() + "-disks");
         if (!Files.exists(file)) {
@@ -70,7 +70,7 @@ public final class HostRecordFile implements HostRecordStore, AutoCloseable {
                 Path directory =
                         Files.createDirectories(file.resolveSibling(".").normalize());
                 Disk.syncDirectory(directory.resolve(".."));
-                Disk.replaceFile(file, encodeRecord(HostRecord.EMPTY));
+                Disk.replaceFile(file, encodeRecord(Superblock.EMPTY));
             } catch (IOException e) {
                 if (isRestored) {
                     throw new IOException("--restored needs a writable state_directory: " + e, e);
@@ -83,7 +83,7 @@ public final class HostRecordFile implements HostRecordStore, AutoCloseable {
                 return null;
             }
         }
-        return new HostRecordFile(file, getCounterPath(markerFile), isRestored, blockingExecutor, nodeExecutor);
+        return new SuperblockFile(file, getCounterPath(markerFile), isRestored, blockingExecutor, nodeExecutor);
     }
 
     static Path getCounterPath(Path markerFile) {
@@ -95,12 +95,12 @@ public final class HostRecordFile implements HostRecordStore, AutoCloseable {
     }
 
     @Override
-    public HostRecord getInitialRecord() {
+    public Superblock getInitialRecord() {
         return initialRecord;
     }
 
     @Override
-    public void saveRecord(HostRecord record, Runnable onSaved) {
+    public void saveRecord(Superblock record, Runnable onSaved) {
         blockingExecutor.execute(() -> {
             try {
                 Disk.replaceFile(file, encodeRecord(record));
@@ -173,29 +173,29 @@ public final class HostRecordFile implements HostRecordStore, AutoCloseable {
         return System.nanoTime() / 1000;
     }
 
-    private static byte[] encodeRecord(HostRecord record) {
+    private static byte[] encodeRecord(Superblock record) {
         byte[] originBits = record.acknowledgedOriginIds().toBitSet().toByteArray();
         ByteBuffer output = ByteBuffer.allocate(MIN_BYTE_COUNT + originBits.length)
                 .putLong(record.primaryDiskId())
                 .putLong(record.lastDiskId())
-                .putLong(record.timeOriginMicros())
+                .putLong(record.clockEpochMicros())
                 .put(originBits);
         return output.putInt(computeChecksum(output.array())).array();
     }
 
     /** A damaged record counts as a lost one, for which the node assumes the worst. */
-    private static HostRecord readRecord(Path file) throws IOException {
+    private static Superblock readRecord(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         ByteBuffer input = ByteBuffer.wrap(bytes);
         if (bytes.length < MIN_BYTE_COUNT || input.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
             LOGGER.warn("event=host_record_damaged file={}", file);
-            return HostRecord.EMPTY;
+            return Superblock.EMPTY;
         }
         long primaryDiskId = input.getLong();
         long lastDiskId = input.getLong();
-        long timeOriginMicros = input.getLong();
+        long clockEpochMicros = input.getLong();
         NodeSet originIds = NodeSet.copyOf(BitSet.valueOf(input.limit(bytes.length - Integer.BYTES)));
-        return new HostRecord(primaryDiskId, lastDiskId, originIds, timeOriginMicros);
+        return new Superblock(primaryDiskId, lastDiskId, originIds, clockEpochMicros);
     }
 
     /** Covers all of {@code bytes} but the checksum at their end. */

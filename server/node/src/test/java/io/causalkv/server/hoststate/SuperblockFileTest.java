@@ -3,7 +3,7 @@ package io.causalkv.server.hoststate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.context.NodeSet;
-import io.causalkv.protocol.host.HostRecord;
+import io.causalkv.protocol.host.Superblock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,16 +12,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class HostRecordFileTest {
-    private static final HostRecord RECORD = new HostRecord(-7, 9, NodeSet.of(0, 3, 1000), 1234);
+class SuperblockFileTest {
+    private static final Superblock RECORD = new Superblock(-7, 9, NodeSet.of(0, 3, 1000), 1234);
 
     @TempDir
     Path directory;
 
     @Test
     void keepsTheRecordAcrossStarts() throws IOException {
-        HostRecordFile file = openFile();
-        assertThat(file.getInitialRecord()).isEqualTo(HostRecord.EMPTY);
+        SuperblockFile file = openFile();
+        assertThat(file.getInitialRecord()).isEqualTo(Superblock.EMPTY);
         var saved = new AtomicBoolean();
 
         file.saveRecord(RECORD, () -> saved.set(true));
@@ -37,22 +37,22 @@ class HostRecordFileTest {
         byte[] bytes = Files.readAllBytes(path);
         bytes[0] ^= 1;
         Files.write(path, bytes);
-        assertThat(openFile().getInitialRecord()).isEqualTo(HostRecord.EMPTY);
+        assertThat(openFile().getInitialRecord()).isEqualTo(Superblock.EMPTY);
 
         Files.write(path, new byte[2]);
-        assertThat(openFile().getInitialRecord()).isEqualTo(HostRecord.EMPTY);
+        assertThat(openFile().getInitialRecord()).isEqualTo(Superblock.EMPTY);
     }
 
     @Test
     void opensNoFileIfItsDirectoryCannotBeCreated() throws IOException {
         Path marker = Files.createFile(directory.resolve("started")).resolve("marker");
 
-        assertThat(HostRecordFile.openFile(marker, false, Runnable::run, Runnable::run))
+        assertThat(SuperblockFile.openFile(marker, false, Runnable::run, Runnable::run))
                 .isNull();
     }
 
-    private HostRecordFile openFile() throws IOException {
+    private SuperblockFile openFile() throws IOException {
         return Objects.requireNonNull(
-                HostRecordFile.openFile(directory.resolve("started/marker"), false, Runnable::run, Runnable::run));
+                SuperblockFile.openFile(directory.resolve("started/marker"), false, Runnable::run, Runnable::run));
     }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * timestamp whose dependencies are visible. The view is the context united with the frontier. While the context is
  * short, it also shows newer versions whose dependencies are visible, so that most writes are visible on arrival.
  */
-final class Gate {
+final class VersionSelector {
     /** Bounds the search for an optional version of a hot key. */
     private static final int MAX_OPTIONAL_STEPS = 16;
 
@@ -26,7 +26,7 @@ final class Gate {
     private final long viewTimestamp;
     private @Nullable Context view;
 
-    Gate(Replica replica, Context context, Context frontier) {
+    VersionSelector(Replica replica, Context context, Context frontier) {
         this.replica = replica;
         this.context = context;
         this.frontier = frontier;

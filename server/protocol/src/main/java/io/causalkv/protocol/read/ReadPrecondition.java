@@ -19,11 +19,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a replica holds everything that a session may have seen of the keys that it reads. */
-final class Guard {
+final class ReadPrecondition {
 
-    private Guard() {}
+    private ReadPrecondition() {}
 
-    /** Refuses a context with a limit above the replica's {@code complete} watermark for that origin. */
+    /** Refuses a context with a limit above the replica's {@code decidedThrough} watermark for that origin. */
     static @Nullable Refusal checkLimits(LocalNode node, Replica replica, Context context) {
         OriginStream behind = replica.findUnlistedStream(context);
         if (behind == null) {
@@ -65,9 +65,9 @@ final class Guard {
             LocalNode node, Replica replica, Context requested, long locator, long locatorMask, boolean lastResort) {
         DurableState state = node.state();
         Context checked = state.addGapDots(replica.hasGap() ? addOwnGapDots(node, replica, requested) : requested);
-        // This also refuses a time origin that the node may still log. The session does not keep those dots.
+        // This also refuses a clock epoch that the node may still log. The session does not keep those dots.
         Context context =
-                state.getGaps().getUnverifiedLimits().addOperandDots(checked, state.getTimeOrigins(), Long.MAX_VALUE);
+                state.getGaps().getUnverifiedLimits().addOperandDots(checked, state.getClockEpochs(), Long.MAX_VALUE);
         context = replica.hasGap() ? addFencedLimits(node, replica, context) : context;
         MissingWrites missing = null;
         for (int index = 0; index < context.getDotCount(); index++) {
@@ -101,7 +101,7 @@ final class Guard {
             return missing;
         }
         for (HeldEntry held : replica.getUnmetRequirements()) {
-            if (held.entry() instanceof Entry.Requirement(long requirementPosition, Dot target)
+            if (held.entry() instanceof Entry.DependencyMarker(long requirementPosition, Dot target)
                     && matchesLocator(target, locator, locatorMask)
                     && requirementPosition <= context.getLimit(held.origin())) {
                 missing = MissingWrites.addDot(missing, target, true);
@@ -129,7 +129,7 @@ final class Guard {
                 }
                 if (!context.getProvenance().operands().isEmpty()) {
                     extended = UnverifiedLimits.ofRange(stream.getOrigin(), range)
-                            .addOperandDots(extended, node.state().getTimeOrigins(), Long.MAX_VALUE);
+                            .addOperandDots(extended, node.state().getClockEpochs(), Long.MAX_VALUE);
                 }
             }
         }
@@ -174,7 +174,7 @@ final class Guard {
     private static boolean mayAwaitOffer(DurableState state, Replica replica, Dot dot) {
         return !hasCopiedSoleOffer(replica, dot)
                 && (dot.isShardDot()
-                        ? state.getGaps().getUnverifiedLimits().mayAwaitOffer(dot, state.getTimeOriginMicros())
+                        ? state.getGaps().getUnverifiedLimits().mayAwaitOffer(dot, state.getClockEpochMicros())
                         : isAboveRolledBackGap(state, replica, dot));
     }
 
@@ -184,7 +184,7 @@ final class Guard {
                 && state.getGaps().getOpenRanges(dot.origin()).stream()
                         .anyMatch(range -> range.rolledBack()
                                 && range.end() <= dot.position()
-                                && range.mayEndBelowLostWrites(state.getTimeOriginMicros())
+                                && range.mayEndBelowLostWrites(state.getClockEpochMicros())
                                 && state.getMap()
                                         .isDescendant(replica.getShard().id(), range.shardId()));
     }

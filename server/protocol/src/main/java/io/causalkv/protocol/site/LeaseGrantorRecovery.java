@@ -3,7 +3,7 @@ package io.causalkv.protocol.site;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
-import io.causalkv.core.map.RegistrarTerm;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a registrar may vote, after its node has started or a term has begun. It has forgotten its leases, and
+ * Decides when a lease grantor may vote, after its node has started or a term has begun. It has forgotten its leases, and
  * may have no record of the past. So it waits until:
  *
  * <ul>
@@ -22,21 +22,21 @@ import org.jspecify.annotations.Nullable;
  *   <li>it has the past of an intact member of every majority, or else the frontier covers every earlier write.
  * </ul>
  *
- * <p>While only the past is missing, the registrar grants leases for reads, under {@link #findLostPastBound}.
+ * <p>While only the past is missing, the lease grantor grants leases for reads, under {@link #findLostPastBound}.
  */
-final class RegistrarRecovery {
+final class LeaseGrantorRecovery {
 
     /** Every read under a bound carries its dots. */
     private static final int MAX_BOUND_DOTS = 1024;
 
     private final SiteEnvironment environment;
     private final LocalNode node;
-    private final Registrars registrars;
+    private final LeaseGrantors leaseGrantors;
     private final long startMicros;
     private final long requestId;
     /** The terms whose past is needed, with the current one last. */
-    private List<Registrars> terms;
-    /** The terms before this epoch have ended, and the registrar has their past. */
+    private List<LeaseGrantors> terms;
+    /** The terms before this epoch have ended, and the lease grantor has their past. */
     private int recoveredTermEpoch;
 
     private NodeSet repliedIds;
@@ -54,17 +54,17 @@ final class RegistrarRecovery {
     /** By when the gaps of the last of those origins will normally have closed. */
     private long gapsDueMicros = Long.MIN_VALUE;
 
-    /** Creates the recovery of a node that started, or adopted {@code registrars}, at {@code startMicros}. */
-    RegistrarRecovery(SiteEnvironment environment, Registrars registrars, long startMicros) {
+    /** Creates the recovery of a node that started, or adopted {@code leaseGrantors}, at {@code startMicros}. */
+    LeaseGrantorRecovery(SiteEnvironment environment, LeaseGrantors leaseGrantors, long startMicros) {
         this.environment = environment;
-        this.registrars = registrars;
+        this.leaseGrantors = leaseGrantors;
         this.startMicros = startMicros;
         node = environment.node();
         requestId = node.host().random().nextLong();
         repliedIds = NodeSet.of(node.id());
         nextRequestMicros = startMicros + environment.getGrantedLeaseMicros();
-        terms = Registrars.listTerms(node.getMap(), registrars.siteId());
-        dropTermsBefore(environment.records().getTermEpoch(registrars.siteId()));
+        terms = LeaseGrantors.listTerms(node.getMap(), leaseGrantors.siteId());
+        dropTermsBefore(environment.records().getTermEpoch(leaseGrantors.siteId()));
     }
 
     void handleReply(int senderId, SiteSessionMessage.PastReply reply) {
@@ -88,7 +88,7 @@ final class RegistrarRecovery {
             listMemberIds()
                     .filter(id -> id != node.id())
                     .forEach(id ->
-                            environment.sendMessage(id, registrars, new SiteSessionMessage.PastRequest(requestId)));
+                            environment.sendMessage(id, leaseGrantors, new SiteSessionMessage.PastRequest(requestId)));
         }
     }
 
@@ -97,7 +97,7 @@ final class RegistrarRecovery {
         return lacksOnlyPast() && (hasPastOfEveryMajority() || isPastCoveredByFrontier());
     }
 
-    /** Returns whether the registrar should vote without the past, because the recovery may last as long as an outage. */
+    /** Returns whether the lease grantor should vote without the past, because the recovery may last as long as an outage. */
     boolean canGrantReadLeases() {
         return lacksOnlyPast() && cappedOrigins != null && !isWithinNormalDuration();
     }
@@ -141,7 +141,7 @@ final class RegistrarRecovery {
     }
 
     private void dropTermsBefore(int termEpoch) {
-        recoveredTermEpoch = Math.clamp(termEpoch, recoveredTermEpoch, registrars.termEpoch());
+        recoveredTermEpoch = Math.clamp(termEpoch, recoveredTermEpoch, leaseGrantors.termEpoch());
         terms = terms.stream()
                 .filter(term -> term.termEpoch() >= recoveredTermEpoch)
                 .toList();
@@ -152,7 +152,7 @@ final class RegistrarRecovery {
     }
 
     private boolean needsEarlierTerms() {
-        return recoveredTermEpoch < registrars.termEpoch();
+        return recoveredTermEpoch < leaseGrantors.termEpoch();
     }
 
     /** A node that has replied has no valid lease left. One that has stopped grants no further one. */
@@ -179,7 +179,7 @@ final class RegistrarRecovery {
     /** A node that was removed as dead may only be cut off, and would then go on reading for its own clients. */
     private boolean mayBeRunning(int nodeId) {
         return node.getMap().findNode(nodeId) != null
-                || RegistrarTerm.findUnconfirmedNodeIds(node.getMap(), registrars.siteId())
+                || LeaseGrantorTerm.findUnconfirmedNodeIds(node.getMap(), leaseGrantors.siteId())
                         .contains(nodeId);
     }
 
@@ -193,7 +193,7 @@ final class RegistrarRecovery {
     }
 
     private boolean hasPastOfEveryMajority() {
-        boolean selfIntact = environment.records().isIntact(registrars.siteId());
+        boolean selfIntact = environment.records().isIntact(leaseGrantors.siteId());
         return hasAllTerms()
                 && terms.stream()
                         .noneMatch(term ->
@@ -229,7 +229,7 @@ final class RegistrarRecovery {
                         .map(range -> range.toShardDot(gaps.origin())));
     }
 
-    /** Returns a bound on the positions in the past that this registrar must recover. */
+    /** Returns a bound on the positions in the past that this lease grantor must recover. */
     private long getMaxLostPosition() {
         return getMaxPositionAt(
                 needsEarlierTerms() ? Math.min(earlierTermsEndMicros, node.getMonotonicMicros()) : startMicros);

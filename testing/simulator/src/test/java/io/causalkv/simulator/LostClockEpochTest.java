@@ -24,10 +24,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Node 0 is imaged, and then restarts with nodes 1 and 5 under a new time origin, and once more alone. Each start opens a gap. After a write that only nodes 0 and 1
+ * Node 0 is imaged, and then restarts with nodes 1 and 5 under a new clock epoch, and once more alone. Each start opens a gap. After a write that only nodes 0 and 1
  * hold, it returns to the image, and restarts with nodes 2 and 3 and clocks that are 20 s behind. Shard 0 is on nodes 0, 1 and 2.
  */
-class LostTimeOriginTest {
+class LostClockEpochTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final List<Integer> IMAGE_SIDE_IDS = List.of(0, 2, 3, 4);
 
@@ -38,22 +38,22 @@ class LostTimeOriginTest {
     private Version lostVersion;
     private Context token;
 
-    /** Node 4 has logged the lost time origin and nothing else of that period, so it starts another when it returns. */
+    /** Node 4 has logged the lost clock epoch and nothing else of that period, so it starts another when it returns. */
     @Test
-    void refusesTokenWhoseTimeOriginIsJustBelowALaterOne() {
+    void refusesTokenWhoseClockEpochIsJustBelowALaterOne() {
         loseWrite(60 * SECOND);
         Stamp lostStamp = token.getProvenance().stamp();
         cluster.runUntil(
-                () -> cluster.getDiagnostics(2).timeMicros() > lostStamp.timeOriginMicros() + SECOND, 20 * SECOND);
+                () -> cluster.getDiagnostics(2).timeMicros() > lostStamp.clockEpochMicros() + SECOND, 20 * SECOND);
         cluster.getNode(4).startNode();
         cluster.runFor(8 * SECOND);
 
-        assertThat(getStamp(2).timeOriginMicros() - lostStamp.timeOriginMicros())
+        assertThat(getStamp(2).clockEpochMicros() - lostStamp.clockEpochMicros())
                 .isBetween(1L, 3 * SECOND);
         assertThat(collectAnsweredVersions(60 * SECOND)).containsExactly(lostVersion);
     }
 
-    /** The other nodes adopt the token's time origin from node 1. Summaries are lost for the first {@code lossSeconds} of the heal. */
+    /** The other nodes adopt the token's clock epoch from node 1. Summaries are lost for the first {@code lossSeconds} of the heal. */
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
     void refusesTokenUntilAHolderThatKeptRunningHasOfferedItsWrites(int lossSeconds) {
@@ -66,8 +66,8 @@ class LostTimeOriginTest {
                 5);
 
         assertThat(collectAnsweredVersions(40 * SECOND)).containsExactly(lostVersion);
-        assertThat(getStamp(2).timeOriginMicros())
-                .isEqualTo(token.getProvenance().stamp().timeOriginMicros());
+        assertThat(getStamp(2).clockEpochMicros())
+                .isEqualTo(token.getProvenance().stamp().clockEpochMicros());
     }
 
     /** Returns 7 s after the start of the partition that separates nodes 1 and 5 from the others. */
@@ -87,7 +87,7 @@ class LostTimeOriginTest {
                         .restrictToType(PeerMessage.FrontierMessage.class),
                 5 * SECOND,
                 4);
-        cluster.runUntil(() -> getStamp(4).timeOriginMicros() > restartMicros, 5 * SECOND);
+        cluster.runUntil(() -> getStamp(4).clockEpochMicros() > restartMicros, 5 * SECOND);
         cluster.getNode(4).cutPower();
         cluster.runFor(4 * SECOND);
         cluster.injectFault(NodeAction.KILL, SECOND, 0);
@@ -106,7 +106,7 @@ class LostTimeOriginTest {
         cluster.runFor(6 * SECOND);
         assertThat(getStamp(2).gapEnd())
                 .isPositive()
-                .isLessThan(token.getProvenance().stamp().timeOriginMicros());
+                .isLessThan(token.getProvenance().stamp().clockEpochMicros());
         assertThat(token.getProvenance().stamp().gapEnd()).isPositive();
     }
 

@@ -13,7 +13,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the lists that {@link ChangeRecorder}s send, and passes them to a replica once their senders are down. */
-final class ChangeWitness {
+final class ChangeListHolder {
     private static final int MAX_LIST_COUNT = 32;
     /** A sender that is up and has been silent for this many failure timeouts has ended its list. */
     private static final int EXPIRY_TIMEOUTS = 3;
@@ -35,7 +35,7 @@ final class ChangeWitness {
     /** The sources that have been asked for a whole list since the last call of {@link #removeEndedLists}. */
     private final Set<Source> askedSources = new HashSet<>();
 
-    ChangeWitness(LocalNode node) {
+    ChangeListHolder(LocalNode node) {
         this.node = node;
     }
 

@@ -4,11 +4,11 @@ import io.causalkv.core.context.Context;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A second copy of the site pasts that a registrar logs, outside the data volume. A client without a token brings no
+ * A second copy of the site pasts that a lease grantor logs, outside the data volume. A client without a token brings no
  * evidence of a rollback, so this copy must, when the volume is an old image that no reachable peer can expose.
  */
-public interface SitePastMirror {
-    SitePastMirror NONE = new SitePastMirror() {
+public interface SiteContextMirror {
+    SiteContextMirror NONE = new SiteContextMirror() {
         @Override
         public @Nullable Context findPast(int siteId) {
             return null;

@@ -16,15 +16,15 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Appends a requirement for each dot that is handed off to this node, once per dot. */
-public final class HandoffResponder {
+public final class DependencyMarkerWriter {
     private static final int MAX_REQUIREMENTS = 1 << 18;
 
     /** A requirement of this node. It is durable once {@code requesterIds} is null. */
-    private static final class OwnRequirement {
+    private static final class OwnMarker {
         private final long position;
         private @Nullable Set<Integer> requesterIds = new LinkedHashSet<>();
 
-        OwnRequirement(long position) {
+        OwnMarker(long position) {
             this.position = position;
         }
     }
@@ -32,24 +32,25 @@ public final class HandoffResponder {
     private final LocalNode node;
     private final Streams streams;
     private final BiConsumer<Integer, PeerMessage> sender;
-    private final Map<Dot, OwnRequirement> requirements = new HashMap<>();
+    private final Map<Dot, OwnMarker> requirements = new HashMap<>();
 
     /** Creates a responder whose {@code sender} also delivers to this node. */
-    public HandoffResponder(LocalNode node, Streams streams, BiConsumer<Integer, PeerMessage> sender) {
+    public DependencyMarkerWriter(LocalNode node, Streams streams, BiConsumer<Integer, PeerMessage> sender) {
         this.node = node;
         this.streams = streams;
         this.sender = sender;
     }
 
-    public void handleRequest(int senderId, PeerMessage.HandoffRequest request) {
+    public void handleRequest(int senderId, PeerMessage.ForwardDependencies request) {
         for (Dot dot : request.dots()) {
-            OwnRequirement requirement = requirements.get(dot);
+            OwnMarker requirement = requirements.get(dot);
             requirement = requirement != null ? requirement : appendRequirement(dot);
             if (requirement != null && requirement.requesterIds != null) {
                 requirement.requesterIds.add(senderId);
             } else {
                 sender.accept(
-                        senderId, new PeerMessage.HandoffReply(dot, requirement == null ? 0 : requirement.position));
+                        senderId,
+                        new PeerMessage.DependencyForwarded(dot, requirement == null ? 0 : requirement.position));
             }
         }
     }
@@ -61,7 +62,7 @@ public final class HandoffResponder {
                 .removeIf(dot -> node.state().coversDot(node.state().getSettleFrontier(), dot));
     }
 
-    private @Nullable OwnRequirement appendRequirement(Dot dot) {
+    private @Nullable OwnMarker appendRequirement(Dot dot) {
         Replica replica = dot.isShardDot() ? null : node.state().findReplicaByLocator(dot.locator());
         StreamWriter writer = replica == null ? null : streams.findWriter(replica);
         if (replica == null
@@ -73,14 +74,14 @@ public final class HandoffResponder {
             return null;
         }
         var requirement =
-                new OwnRequirement(node.clock().assignPosition(Math.max(dot.position(), writer.getLastPosition())));
+                new OwnMarker(node.clock().assignPosition(Math.max(dot.position(), writer.getLastPosition())));
         requirements.put(dot, requirement);
-        writer.appendEntry(new Entry.Requirement(requirement.position, dot), committed -> {
+        writer.appendEntry(new Entry.DependencyMarker(requirement.position, dot), committed -> {
             Set<Integer> requesterIds = Objects.requireNonNull(requirement.requesterIds);
             requirement.requesterIds = null;
             if (committed) {
-                requesterIds.forEach(
-                        nodeId -> sender.accept(nodeId, new PeerMessage.HandoffReply(dot, requirement.position)));
+                requesterIds.forEach(nodeId ->
+                        sender.accept(nodeId, new PeerMessage.DependencyForwarded(dot, requirement.position)));
             } else {
                 requirements.remove(dot);
             }

@@ -3,7 +3,7 @@ package io.causalkv.server.hoststate;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.ContextCodec;
-import io.causalkv.protocol.host.SitePastMirror;
+import io.causalkv.protocol.host.SiteContextMirror;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Mirrors each site's past in a file beside the {@link FirstStartMarker}: a context and its CRC-32C. A file is
  * overwritten in place, with one sync. One that cannot be written is deleted, and a torn one counts as missing.
  */
-public final class SitePastFiles implements SitePastMirror {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SitePastFiles.class);
+public final class SiteContextFiles implements SiteContextMirror {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SiteContextFiles.class);
     private static final long RETRY_DELAY_SECONDS = 1;
 
     private final Path markerFile;
@@ -40,7 +40,7 @@ public final class SitePastFiles implements SitePastMirror {
     private boolean lastWriteFailed;
 
     /** Reads the files of the first {@code siteCount} sites. Blocks. */
-    public SitePastFiles(Path markerFile, int siteCount, Executor blockingExecutor, Executor nodeExecutor) {
+    public SiteContextFiles(Path markerFile, int siteCount, Executor blockingExecutor, Executor nodeExecutor) {
         this.markerFile = markerFile;
         this.blockingExecutor = blockingExecutor;
         this.nodeExecutor = nodeExecutor;

@@ -17,31 +17,31 @@ import java.util.stream.Stream;
  * @param uninformedIds the members of an ended term that may be running without a map of its end, or none if those are
  *     no majority. One that was removed as dead stays here until an operator confirms that it has stopped
  */
-public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, NodeSet uninformedIds) {
+public record LeaseGrantorTerm(int siteId, int firstEpoch, List<Integer> nodeIds, NodeSet uninformedIds) {
     /** With 4% of all nodes down, one site in 90,000 lacks a majority of this many. */
     private static final int MAX_NODE_COUNT = 9;
 
-    public RegistrarTerm {
+    public LeaseGrantorTerm {
         nodeIds = List.copyOf(nodeIds);
     }
 
-    public RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds) {
+    public LeaseGrantorTerm(int siteId, int firstEpoch, List<Integer> nodeIds) {
         this(siteId, firstEpoch, nodeIds, NodeSet.EMPTY);
     }
 
     /** Returns the site's terms, with the current one last. The oldest ones may have been dropped. */
-    public static List<RegistrarTerm> listTerms(ClusterMap map, int siteId) {
-        List<RegistrarTerm> terms = map.getProperties().registrarTerms().stream()
+    public static List<LeaseGrantorTerm> listTerms(ClusterMap map, int siteId) {
+        List<LeaseGrantorTerm> terms = map.getProperties().leaseGrantorTerms().stream()
                 .filter(term -> term.siteId == siteId)
                 .toList();
         return terms.isEmpty()
-                ? List.of(new RegistrarTerm(siteId, 0, selectNodeIds(map.getSites(), map.getNodes(), siteId)))
+                ? List.of(new LeaseGrantorTerm(siteId, 0, selectNodeIds(map.getSites(), map.getNodes(), siteId)))
                 : terms;
     }
 
-    /** Returns the former registrars of {@code siteId} that were removed as dead, and may still serve its session. */
+    /** Returns the former lease grantors of {@code siteId} that were removed as dead, and may still serve its session. */
     public static NodeSet findUnconfirmedNodeIds(ClusterMap map, int siteId) {
-        return NodeSet.of(map.getProperties().registrarTerms().stream()
+        return NodeSet.of(map.getProperties().leaseGrantorTerms().stream()
                 .filter(term -> term.siteId == siteId)
                 .flatMapToInt(term -> term.uninformedIds.stream())
                 .filter(id -> map.findNode(id) == null)
@@ -62,21 +62,21 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, N
 
     /** Returns {@code map} in which the removed nodes {@code stoppedIds} are not uninformed, without the terms that this ends. */
     public static ClusterMap recordStops(ClusterMap map, NodeSet stoppedIds) {
-        List<RegistrarTerm> recorded = new ArrayList<>();
+        List<LeaseGrantorTerm> recorded = new ArrayList<>();
         for (Site site : map.getSites()) {
-            List<RegistrarTerm> terms = new ArrayList<>(map.getProperties().registrarTerms());
+            List<LeaseGrantorTerm> terms = new ArrayList<>(map.getProperties().leaseGrantorTerms());
             terms.removeIf(term -> term.siteId != site.id());
             terms.replaceAll(term -> term.removeInformedIds(stoppedIds::contains));
             removeDepartedTerms(terms, map);
             recorded.addAll(terms);
         }
-        return map.withProperties(map.getProperties().withRegistrarTerms(recorded));
+        return map.withProperties(map.getProperties().withLeaseGrantorTerms(recorded));
     }
 
     /**
-     * Returns {@code next}, the successor of {@code current}, with a new term for each site whose registrars change.
+     * Returns {@code next}, the successor of {@code current}, with a new term for each site whose lease grantors change.
      *
-     * @param candidates the nodes of {@code next} that may be registrars
+     * @param candidates the nodes of {@code next} that may be lease grantors
      * @param hasStarted false for the id of a candidate that may never have run
      * @param expectsStarts whether more candidates are likely to start within seconds
      * @param reportedEpochs maps a node id to the epoch of a map that the node has, or to 0
@@ -88,16 +88,16 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, N
             IntPredicate hasStarted,
             boolean expectsStarts,
             IntUnaryOperator reportedEpochs) {
-        List<RegistrarTerm> recorded = new ArrayList<>();
+        List<LeaseGrantorTerm> recorded = new ArrayList<>();
         for (Site site : next.getSites()) {
-            List<RegistrarTerm> terms = new ArrayList<>(listTerms(current, site.id()));
-            RegistrarTerm last = terms.get(terms.size() - 1);
+            List<LeaseGrantorTerm> terms = new ArrayList<>(listTerms(current, site.id()));
+            LeaseGrantorTerm last = terms.get(terms.size() - 1);
             List<Integer> nodeIds = last.selectSuccessorIds(next.getSites(), candidates, hasStarted, expectsStarts);
             if (!nodeIds.equals(last.nodeIds)) {
                 NodeSet memberIds =
                         NodeSet.of(last.nodeIds.stream().mapToInt(id -> id).toArray());
                 terms.set(terms.size() - 1, last.withUninformedIds(memberIds));
-                terms.add(new RegistrarTerm(site.id(), next.getEpoch(), nodeIds));
+                terms.add(new LeaseGrantorTerm(site.id(), next.getEpoch(), nodeIds));
             }
             for (int index = 0; index + 1 < terms.size(); index++) {
                 int endEpoch = terms.get(index + 1).firstEpoch;
@@ -110,15 +110,15 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, N
                 recorded.addAll(terms);
             }
         }
-        return next.withProperties(next.getProperties().withRegistrarTerms(recorded));
+        return next.withProperties(next.getProperties().withLeaseGrantorTerms(recorded));
     }
 
-    public RegistrarTerm withUninformedIds(NodeSet newUninformedIds) {
-        return new RegistrarTerm(siteId, firstEpoch, nodeIds, newUninformedIds);
+    public LeaseGrantorTerm withUninformedIds(NodeSet newUninformedIds) {
+        return new LeaseGrantorTerm(siteId, firstEpoch, nodeIds, newUninformedIds);
     }
 
     /** Returns this term without the uninformed members that satisfy {@code isInformed}, or with none if a minority is left. */
-    private RegistrarTerm removeInformedIds(IntPredicate isInformed) {
+    private LeaseGrantorTerm removeInformedIds(IntPredicate isInformed) {
         int[] remainingIds = uninformedIds.stream().filter(isInformed.negate()).toArray();
         return withUninformedIds(2 * remainingIds.length > nodeIds.size() ? NodeSet.of(remainingIds) : NodeSet.EMPTY);
     }
@@ -149,7 +149,7 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, N
         return startedIds.isEmpty() ? preferredIds : startedIds;
     }
 
-    private static void removeDepartedTerms(List<RegistrarTerm> terms, ClusterMap map) {
+    private static void removeDepartedTerms(List<LeaseGrantorTerm> terms, ClusterMap map) {
         while (terms.size() > 1 && terms.get(0).hasLeftMap(map)) {
             terms.remove(0);
         }

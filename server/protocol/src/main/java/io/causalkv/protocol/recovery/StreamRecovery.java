@@ -32,7 +32,7 @@ import java.util.function.Predicate;
  * continues only after every replica has recorded that. A dead member's disk cannot return, so its loss is recorded at
  * once. Two members that have started without their data wait for their disks, or for an operator.
  */
-public final class StreamCollector {
+public final class StreamRecovery {
     private final LocalNode node;
     private final PeerMonitor peers;
     private final LossMonitor losses;
@@ -41,7 +41,7 @@ public final class StreamCollector {
     /** When each dead member was first seen, relative to the clock's established time, which can be corrected. */
     private final Map<Integer, Long> deadSinceMicros = new HashMap<>();
 
-    public StreamCollector(LocalNode node, PeerMonitor peers, LossMonitor losses, RangeRepair repair) {
+    public StreamRecovery(LocalNode node, PeerMonitor peers, LossMonitor losses, RangeRepair repair) {
         this.node = node;
         this.peers = peers;
         this.losses = losses;
@@ -144,7 +144,7 @@ public final class StreamCollector {
     private void collectDeadStream(Replica replica, Member member) {
         OriginStream stream = Objects.requireNonNull(replica.findStream(member.nodeId()));
         long deadSince = trackDeadMember(member);
-        if (stream.getComplete() != Watermarks.SEALED
+        if (stream.getDecidedThrough() != Watermarks.SEALED
                 && tryCollect(replica, member, computePositionBound(node, deadSince))) {
             continueStream(replica, stream, Watermarks.SEALED);
         }
@@ -239,11 +239,12 @@ public final class StreamCollector {
         return testWatermarks(
                 statuses,
                 stream.getOrigin(),
-                theirs -> theirs.received() == stream.getReceived() && theirs.complete() == stream.getComplete());
+                theirs -> theirs.received() == stream.getReceived()
+                        && theirs.decidedThrough() == stream.getDecidedThrough());
     }
 
     static boolean haveAllPassed(Collection<ReplicaStatus> statuses, int origin, long position) {
-        return testWatermarks(statuses, origin, watermarks -> watermarks.complete() >= position);
+        return testWatermarks(statuses, origin, watermarks -> watermarks.decidedThrough() >= position);
     }
 
     private static boolean testWatermarks(

@@ -22,7 +22,7 @@ import java.util.function.BiConsumer;
  * and remembers the requirement's position. Requests are deduplicated, so their number depends on the writes that were
  * in flight when the origin failed and not on the number of sessions.
  */
-public final class HandoffRequester implements DotCoverage {
+public final class DependencyForwarder implements DotCoverage {
     private static final int MAX_HANDOFFS = 1 << 18;
     private static final int MAX_DOTS_PER_REQUEST = 4096;
     /** They take three failure timeouts, which is longer than the search for a relay. */
@@ -50,7 +50,7 @@ public final class HandoffRequester implements DotCoverage {
 
     private final Map<Integer, List<Dot>> unsentDots = new LinkedHashMap<>();
 
-    public HandoffRequester(LocalNode node, FrontierTracker tracker) {
+    public DependencyForwarder(LocalNode node, FrontierTracker tracker) {
         this.node = node;
         this.tracker = tracker;
     }
@@ -104,7 +104,7 @@ public final class HandoffRequester implements DotCoverage {
                         .toList();
     }
 
-    public void handleReply(int senderId, PeerMessage.HandoffReply reply) {
+    public void handleReply(int senderId, PeerMessage.DependencyForwarded reply) {
         Handoff handoff = handoffs.get(reply.dot());
         if (handoff == null) {
             return;
@@ -125,7 +125,7 @@ public final class HandoffRequester implements DotCoverage {
         var requests = new LinkedHashMap<>(unsentDots);
         unsentDots.clear();
         requests.forEach((nodeId, dots) -> Batches.splitBySize(dots, _ -> 1, MAX_DOTS_PER_REQUEST)
-                .forEach(batch -> sender.accept(nodeId, new PeerMessage.HandoffRequest(batch))));
+                .forEach(batch -> sender.accept(nodeId, new PeerMessage.ForwardDependencies(batch))));
     }
 
     /** Forgets the dots whose caps have been lifted. */

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SitePastFilesTest {
+class SiteContextFilesTest {
     private static final Context PAST = Context.of(1, 100).addDot(new Dot(3, 200, 7));
 
     @TempDir
@@ -22,12 +22,12 @@ class SitePastFilesTest {
 
     @Test
     void returnsTheLastPastOfEachSiteAfterARestart() {
-        SitePastFiles files = openFiles(directory);
+        SiteContextFiles files = openFiles(directory);
         files.savePast(0, PAST, () -> {});
         files.savePast(1, PAST, () -> {});
         files.savePast(1, Context.of(1, 300), () -> {});
 
-        SitePastFiles reopened = openFiles(directory);
+        SiteContextFiles reopened = openFiles(directory);
         assertThat(reopened.findPast(0)).isEqualTo(PAST);
         assertThat(reopened.findPast(1)).isEqualTo(Context.of(1, 300));
         assertThat(reopened.findPast(2)).isNull();
@@ -60,7 +60,7 @@ class SitePastFilesTest {
         // A nonempty directory can be neither written nor deleted, whatever the user's rights.
         Path file = directory.resolve("marker-site-0");
         Path child = Files.createDirectories(file.resolve("child"));
-        SitePastFiles files = openFiles(directory);
+        SiteContextFiles files = openFiles(directory);
         var saved = new CompletableFuture<Boolean>();
 
         files.savePast(0, PAST, () -> saved.complete(true));
@@ -72,7 +72,7 @@ class SitePastFilesTest {
         assertThat(files.findPast(0)).isNull();
     }
 
-    private static SitePastFiles openFiles(Path markerDirectory) {
-        return new SitePastFiles(markerDirectory.resolve("marker"), 2, Runnable::run, Runnable::run);
+    private static SiteContextFiles openFiles(Path markerDirectory) {
+        return new SiteContextFiles(markerDirectory.resolve("marker"), 2, Runnable::run, Runnable::run);
     }
 }

@@ -15,8 +15,8 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
 /** Selects the witnesses of a shard in the same way at all of its members. */
-final class WitnessSelection {
-    private WitnessSelection() {}
+final class ChangeListHolderSelection {
+    private ChangeListHolderSelection() {}
 
     /** Returns one reporting node of each site that shares no group with a member in {@code memberIds}, nearest first. */
     static List<Integer> listWitnessIds(LocalNode node, Shard shard, NodeSet memberIds, NodeSet reportingNodes) {

@@ -2,20 +2,20 @@ package io.causalkv.topology.change;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.Node;
-import io.causalkv.core.map.RegistrarTerm;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Keeps the registrars of the site sessions in step with the nodes. Their successors take a node that has left the map
- * for stopped, so a running node leaves only after it has learned that it is no registrar. A node that is removed as dead
- * may only be cut off, and is taken for stopped only once it is not among the {@link RegistrarTerm#uninformedIds}.
+ * Keeps the lease grantors of the site sessions in step with the nodes. Their successors take a node that has left the map
+ * for stopped, so a running node leaves only after it has learned that it is no lease grantor. A node that is removed as dead
+ * may only be cut off, and is taken for stopped only once it is not among the {@link LeaseGrantorTerm#uninformedIds}.
  *
- * @param expectsStarts see {@link RegistrarTerm#recordTerms}
+ * @param expectsStarts see {@link LeaseGrantorTerm#recordTerms}
  */
-public record RegistrarChanges(
+public record LeaseGrantorChanges(
         ClusterMap current, Target target, Map<Integer, NodeProgress> reports, boolean expectsStarts) {
     /** Returns the removed nodes that may still serve the session of some site. */
     public static NodeSet findUnconfirmedNodeIds(ClusterMap map) {
@@ -25,7 +25,7 @@ public record RegistrarChanges(
 
     /** Returns the successor of {@code current} in which the removed nodes {@code stoppedIds} count as stopped. */
     public static ClusterMap confirmStopped(ClusterMap current, NodeSet stoppedIds) {
-        return RegistrarTerm.recordStops(current.createSuccessor(current.getShards()), stoppedIds);
+        return LeaseGrantorTerm.recordStops(current.createSuccessor(current.getShards()), stoppedIds);
     }
 
     /** Returns the nodes whose reports may show that they have started, or that they know of the end of a term. */
@@ -36,13 +36,13 @@ public record RegistrarChanges(
                 streamUninformedIds(current));
     }
 
-    /** Returns {@code next} with registrars that are neither dead nor about to leave the map. */
+    /** Returns {@code next} with lease grantors that are neither dead nor about to leave the map. */
     ClusterMap recordTerms(ClusterMap next) {
         List<Node> candidates = Layout.mergeNodes(next, target.placement(), List.of()).stream()
                 .filter(node -> !target.deadNodes().contains(node.id()))
                 .toList();
         NodeSet memberIds = next.findParticipantIds();
-        return RegistrarTerm.recordTerms(
+        return LeaseGrantorTerm.recordTerms(
                 current,
                 next,
                 candidates,
@@ -51,7 +51,7 @@ public record RegistrarChanges(
                 this::getReportedEpoch);
     }
 
-    boolean isRegistrar(Node node) {
+    boolean isLeaseGrantor(Node node) {
         return findTermEndEpoch(node) == Integer.MAX_VALUE;
     }
 
@@ -65,7 +65,7 @@ public record RegistrarChanges(
     }
 
     private static IntStream streamUninformedIds(ClusterMap map) {
-        return map.getProperties().registrarTerms().stream().flatMapToInt(term -> term.uninformedIds().stream());
+        return map.getProperties().leaseGrantorTerms().stream().flatMapToInt(term -> term.uninformedIds().stream());
     }
 
     /** Returns the epoch at which the last term of {@code node} ended, the maximum if it has not, or 0 if it had none. */
@@ -73,7 +73,8 @@ public record RegistrarChanges(
         int endEpoch = 0;
         for (int siteId = 0; siteId < current.getSites().size(); siteId++) {
             int nextTermEpoch = Integer.MAX_VALUE;
-            for (RegistrarTerm term : RegistrarTerm.listTerms(current, siteId).reversed()) {
+            for (LeaseGrantorTerm term :
+                    LeaseGrantorTerm.listTerms(current, siteId).reversed()) {
                 endEpoch = term.nodeIds().contains(node.id()) ? Math.max(endEpoch, nextTermEpoch) : endEpoch;
                 nextTermEpoch = term.firstEpoch();
             }

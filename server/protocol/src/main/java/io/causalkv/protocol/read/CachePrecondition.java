@@ -10,11 +10,11 @@ import io.causalkv.protocol.state.Replica;
 import java.util.stream.IntStream;
 
 /** Keeps a client's cache from answering sessions that a node must check for {@link UnverifiedLimits}. */
-final class CacheGuard {
+final class CachePrecondition {
     /** No cache serves a hit that would give a session this many further dots. */
     private static final int UNUSABLE_DOT_COUNT = 9;
 
-    private CacheGuard() {}
+    private CachePrecondition() {}
 
     /**
      * Returns false if a session may depend on a lost write of the shard, or if its union with {@code result} may hide that

@@ -9,11 +9,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The origin 0 has a gap from second 10 to second 21, and every stamp names a later gap. */
-class TimeOriginsTest {
+class ClockEpochsTest {
     private static final long SECOND = 1_000_000;
     private static final GapTable.Range RANGE = createRange(1);
 
-    private final TimeOrigins origins = new TimeOrigins();
+    private final ClockEpochs origins = new ClockEpochs();
 
     @ParameterizedTest
     @CsvSource({"1,true", "20,false", "30,true", "49,false", "50,false", "80,false", "90,true"})
@@ -49,7 +49,7 @@ class TimeOriginsTest {
         assertThat(mayBeIssuedWithoutGap(30)).isTrue();
     }
 
-    /** A {@code gapOriginSeconds} of 0 is {@link StreamGap#UNKNOWN_TIME_ORIGIN}. */
+    /** A {@code gapOriginSeconds} of 0 is {@link StreamGap#UNKNOWN_CLOCK_EPOCH}. */
     @ParameterizedTest
     @CsvSource({
         "20,1,true",
@@ -71,8 +71,8 @@ class TimeOriginsTest {
                 .isEqualTo(expected);
     }
 
-    private static GapTable.Range createRange(long timeOriginSeconds) {
-        return new GapTable.Range(0, 10 * SECOND, 10 * SECOND, 21 * SECOND, false, timeOriginSeconds * SECOND);
+    private static GapTable.Range createRange(long clockEpochSeconds) {
+        return new GapTable.Range(0, 10 * SECOND, 10 * SECOND, 21 * SECOND, false, clockEpochSeconds * SECOND);
     }
 
     private void logOrigins(long frontierSeconds, long... originSeconds) {
