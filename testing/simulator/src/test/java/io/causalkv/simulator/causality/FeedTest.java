@@ -1,0 +1,211 @@
+package io.causalkv.simulator.causality;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.client.engine.Callback;
+import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.FeedCursor;
+import io.causalkv.client.model.FeedPage;
+import io.causalkv.client.model.FeedStart;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeedRetention;
+import io.causalkv.core.map.Keyspace;
+import io.causalkv.core.wire.PartitionSlice;
+import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.simulator.SeedResult;
+import io.causalkv.simulator.Simulation;
+import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.oracle.CheckedSession;
+import io.causalkv.simulator.runtime.Trace;
+import io.causalkv.simulator.scenario.Fault;
+import io.causalkv.simulator.scenario.ScenarioGenerator;
+import io.causalkv.simulator.scenario.ScenarioKind;
+import io.causalkv.simulator.support.ScriptedCluster;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FeedTest {
+    private static final ProtocolConfig SHORT_VERSION_AGE = ScriptedCluster.createConfig(SECOND, 1 << 18, 16);
+
+    private final List<Key> keys = ScriptedCluster.getKeys(0);
+    private final Map<Key, ReadResult> mirror = new HashMap<>();
+
+    private ScriptedCluster cluster;
+    private CheckedSession consumer;
+    private FeedCursor cursor;
+
+    @ParameterizedTest
+    @EnumSource(names = {"RANDOM_FAULTS", "TOPOLOGY_CHANGE", "TRANSACTIONS"})
+    void keepsExactMirrorsUnderFaults(ScenarioKind kind) {
+        // One seed has listings, one a long retention, and one a short retention.
+        for (long seed : List.of(20_000L, 20_002L, 20_006L)) {
+            SeedResult result = Simulation.runScenario(
+                    seed, ScenarioGenerator.drawScenario(seed, kind), Trace.NONE, MessageFilter.NONE);
+
+            assertThat(result.error()).isNull();
+            assertThat(result.counters().getSum(seed == 20_000 ? "listing.served" : "feed.changes"))
+                    .isPositive();
+        }
+    }
+
+    @Test
+    void deliversAWriteOnceAndBeforeItSettlesBehindMultiGets() {
+        openFeed(60, ProtocolConfig.DEFAULT);
+        ScriptedCluster.Session writer = cluster.openSession(0);
+        writer.getValues(keys.subList(0, 2));
+
+        Version version = writer.putValue(keys.getFirst());
+        cluster.runFor(400 * MILLISECOND);
+
+        assertThat(readPage().changes()).extracting(ReadResult::version).containsExactly(version);
+        assertThat(cluster.getNode(0).findRow(keys.getFirst())).isNull();
+        cluster.runFor(3 * SECOND);
+        assertThat(readPage().changes()).isEmpty();
+    }
+
+    @Test
+    void deliversADeleteBelowThePurgeHorizonFromARebuiltReplica() {
+        openFeed(3600, SHORT_VERSION_AGE);
+        cluster.openSession(0).putValue(keys.getFirst());
+        readAllChanges();
+        Version version = cluster.openSession(0).deleteValue(keys.getFirst());
+        cluster.runFor(20 * SECOND);
+        assertThat(cluster.getDiagnostics(0).replicas().getFirst().status().purgeHorizon())
+                .isGreaterThan(version.timestamp());
+
+        cluster.injectFault(Fault.NodeAction.WIPE, SECOND, 1);
+        cluster.runFor(2 * SECOND);
+        cluster.awaitConvergence();
+        cluster.injectFault(Fault.NodeAction.KILL, 60 * SECOND, 0, 2);
+        cluster.runFor(5 * SECOND);
+        readAllChanges();
+
+        assertThat(mirror.get(keys.getFirst()).version()).isEqualTo(version);
+    }
+
+    @Test
+    void expiresACursorOnceItsDeleteMayBePurged() {
+        openFeed(2, SHORT_VERSION_AGE);
+        cluster.openSession(0).deleteValue(keys.getFirst());
+
+        cluster.testbed.awaitPurge();
+        cluster.runFor(20 * SECOND);
+
+        assertThat(readOutcome())
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FEED_EXPIRED));
+    }
+
+    @Test
+    void keepsAnOldCursorThroughAnIncreaseOfTheRetentionButNotThroughADecreaseBeforeIt() {
+        openFeed(100, SHORT_VERSION_AGE);
+        FeedCursor initial = cursor;
+        cluster.runFor(20 * SECOND);
+        changeRetention(200);
+        readAllChanges();
+
+        changeRetention(1);
+        changeRetention(200);
+        cursor = initial;
+
+        assertThat(readOutcome())
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.message()).contains("lowered"));
+    }
+
+    @Test
+    void continuesInBothPartsOfASplitShard() {
+        openFeed(60, ProtocolConfig.DEFAULT);
+        cursor = cursor.divideCursor(2).getFirst();
+        keys.subList(0, 10).forEach(cluster.openSession(0)::putValue);
+
+        installMap(ScriptedCluster.splitFirstShard(cluster.getCluster().getMap()));
+        keys.subList(10, keys.size()).forEach(cluster.openSession(0)::putValue);
+        cluster.openSession(0).putValue(ScriptedCluster.getKeys(1).getFirst());
+        readAllChanges();
+
+        assertThat(cursor.partsByShardId()).containsOnlyKeys(0, 2);
+        assertThat(mirror).containsOnlyKeys(keys);
+    }
+
+    @Test
+    void readsTheOtherShardsAndFailsAListingWhileOneShardIsDown() {
+        openFeed(60, ProtocolConfig.DEFAULT);
+        Key survivingKey = ScriptedCluster.getKeys(1).getFirst();
+        cluster.openSession(3).putValue(survivingKey);
+        cluster.runFor(2 * SECOND);
+        cluster.injectFault(Fault.NodeAction.KILL, 60 * SECOND, 0, 1, 2);
+        cluster.runFor(5 * SECOND);
+        consumer = cluster.openSession(3).checked;
+
+        FeedPage page = readPage();
+
+        assertThat(page.changes()).extracting(ReadResult::key).containsExactly(survivingKey);
+        assertThat(page.failures()).extracting(Failure::code).containsExactly(ErrorCode.UNREACHABLE);
+        assertThat(this.<PartitionSlice>awaitOutcome(callback -> consumer.listPartitions("k", null, 100, callback)))
+                .isInstanceOf(Failure.class);
+    }
+
+    private void openFeed(long retentionSeconds, ProtocolConfig config) {
+        cluster = ScriptedCluster.startCluster(setRetention(ScriptedCluster.MAP, retentionSeconds), config);
+        consumer = cluster.openSession(0).checked;
+        cursor =
+                (FeedCursor) this.<FeedCursor>awaitOutcome(callback -> consumer.openFeed("k", FeedStart.NOW, callback));
+    }
+
+    private static ClusterMap setRetention(ClusterMap map, long seconds) {
+        Keyspace policy = map.getKeyspaces().getFirst();
+        return map.withKeyspaces(List.of(policy.withSettings(
+                FeedRetention.changeSettings(policy.settings(), FeedRetention.createSettings(seconds)))));
+    }
+
+    private void changeRetention(long seconds) {
+        ClusterMap map = cluster.getCluster().getMap();
+        installMap(setRetention(map.createSuccessor(map.getShards()), seconds));
+    }
+
+    private void installMap(ClusterMap map) {
+        cluster.getCluster().commitMap(map);
+        cluster.getNode(0).runAction(protocol -> protocol.installMap(map));
+        cluster.runFor(2 * SECOND);
+    }
+
+    private void readAllChanges() {
+        cluster.runFor(2 * SECOND);
+        for (int count = 0; !readPage().isCaughtUp(); count++) {
+            assertThat(count).isLessThan(100);
+        }
+    }
+
+    private FeedPage readPage() {
+        Object outcome = readOutcome();
+        assertThat(outcome).isInstanceOf(FeedPage.class);
+        var page = (FeedPage) outcome;
+        page.changes().forEach(change -> mirror.put(change.key(), change));
+        cursor = page.cursor();
+        return page;
+    }
+
+    private Object readOutcome() {
+        return this.<FeedPage>awaitOutcome(callback -> consumer.readChanges(cursor, 100, callback));
+    }
+
+    private <T> Object awaitOutcome(Consumer<Callback<T>> operation) {
+        var outcomes = new ArrayList<Object>();
+        operation.accept(Callback.of(outcomes::add, outcomes::add));
+        cluster.runUntil(() -> !outcomes.isEmpty(), 10 * SECOND);
+        return outcomes.getFirst();
+    }
+}
