@@ -6,7 +6,8 @@ With --control the field reaches all four replicas before the failure.
 
 import time
 
-from process_cluster import ErrorReply, HarnessError, print_step, run_reproduction
+from process_cluster import HarnessError, print_step, run_reproduction
+from resp_client import ErrorReply
 
 TOPOLOGY = """name: five-sites
 sites:

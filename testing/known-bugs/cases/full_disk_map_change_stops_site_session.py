@@ -2,54 +2,48 @@
 --change keyspace: the node has restarted while it was healthy, and has had no such command since. An unrelated keyspace is created.
 --change add_node: the site gains a node, at which the reads are sent. --control leaves the change out, or for add_node the full disk."""
 
-import json
 import time
 
-from process_cluster import ErrorReply, HarnessError
-from release_deployment import NEW_RELEASE, format_topology, print_step, run_reproduction
+from process_cluster import list_independent_sites, print_step, run_reproduction
+from resp_client import ErrorReply
 
-SITES = [f"s{number}" for number in range(1, 5)]
-FULL_NAME = "s4/0"
+FULL_SITE = "s4"
 KEY = "carts/key"
 
 
-def fill_disk(deployment):
-    rules = {"dropped_links": [], "clock_skew_millis": {}, "disk_faults": {str(deployment.nodes[FULL_NAME]["id"]): "FULL"}}
-    (deployment.root / "rules.tmp").write_text(json.dumps(rules))
-    (deployment.root / "rules.tmp").rename(deployment.root / "emulation.json")
+def fill_disk(cluster):
+    cluster.disk_faults = {FULL_SITE: "FULL"}
+    cluster.write_rules()
     time.sleep(4)
 
 
-def is_refused_without_token(deployment, name):
-    with deployment.connect_redis(name) as connection:
-        site_reply = connection.run_command("GET", KEY)
-    (session_reply,), _ = deployment.run_redis(name, None, ("GET", KEY))
-    print_step(f"{name}: ready {deployment.is_ready(name)}; without a token {site_reply!r}; in a new session {session_reply!r}")
+def is_refused_without_token(cluster, name):
+    site_reply, session_reply = (cluster.run_redis(name, token, "GET", KEY)[0] for token in (None, ""))
+    print_step(f"{name}: ready {cluster.is_ready(name)}; without a token {site_reply!r}; in a new session {session_reply!r}")
     return isinstance(site_reply, ErrorReply) and session_reply == "value"
 
 
-def detect_violation(deployment, arguments):
-    deployment.configure_cluster(NEW_RELEASE, format_topology(len(SITES)), SITES)
-    deployment.start_nodes(*deployment.nodes)
-    deployment.wait_until_ready(*deployment.nodes)
+def detect_violation(cluster, arguments):
     time.sleep(5)
-    if (replies := deployment.run_redis("s1/0", None, ("SET", KEY, "value"))[0]) != ["OK"]:
-        raise HarnessError(f"SET failed: {replies}")
-    name = FULL_NAME
+    cluster.require_redis("s1", "", "SET", KEY, "value")
+    name = FULL_SITE
     if arguments.change == "keyspace":
-        deployment.restart_node(FULL_NAME)
+        cluster.kill_nodes(FULL_SITE)
+        cluster.start_nodes(FULL_SITE)
+        cluster.wait_until_ready()
         time.sleep(10)
-        fill_disk(deployment)
+        fill_disk(cluster)
         if not arguments.control:
-            deployment.run_command("topology", "set-keyspace", "unrelated", "--replicas", "3", "--no-wait")
+            cluster.run_command("topology", "set-keyspace", "unrelated", "--replicas", "3", "--no-wait")
     else:
         if not arguments.control:
-            fill_disk(deployment)
-        (name,) = deployment.submit_change("add-node", "s4", new_sites=["s4"])
+            fill_disk(cluster)
+        cluster.add_node(FULL_SITE)
+        name = f"{FULL_SITE}/1"
     time.sleep(30)
-    is_refused = is_refused_without_token(deployment, name)
+    is_refused = is_refused_without_token(cluster, name)
     time.sleep(10)
-    return is_refused_without_token(deployment, name) and is_refused
+    return is_refused_without_token(cluster, name) and is_refused
 
 
-run_reproduction(detect_violation, change="keyspace")
+run_reproduction(detect_violation, list_independent_sites(4), change="keyspace")

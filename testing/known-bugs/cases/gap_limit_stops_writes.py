@@ -2,7 +2,8 @@
 
 import time
 
-from process_cluster import ErrorReply, list_independent_sites, print_step, run_reproduction
+from process_cluster import list_independent_sites, print_step, run_reproduction
+from resp_client import ErrorReply
 
 KEY = "listings@s1/key"
 SURVIVORS = ("s1", "s2")

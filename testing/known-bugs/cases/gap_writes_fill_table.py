@@ -1,13 +1,11 @@
 """The writes in flight at each crash of a node stay in the unsettled table while a third replica is down, until every write is refused."""
 
-import json
 import re
 import threading
 import time
-import urllib.request
 
-import process_cluster
-from process_cluster import ErrorReply, RespConnection, list_independent_sites, print_step, run_cli
+from process_cluster import ProcessCluster, list_independent_sites, print_step, run_reproduction
+from resp_client import ErrorReply, RespConnection
 
 # The defaults of a host with 1 GiB (docs/deployment.md, Memory). max_unsettled_bytes is then 51 MiB.
 HEAP_SIZE = "307m"
@@ -15,20 +13,12 @@ STORAGE_MEMORY = "205m"
 VALUE = "x" * (1 << 20)
 
 
-class DefaultSizeCluster(process_cluster.ProcessCluster):
-    def start_cluster(self):
-        run_cli("cluster", "start", "--directory", self.directory, "--topology", self.topology_file,
-                "--base-port", self.base_port, "--heap", HEAP_SIZE, "--storage-memory", STORAGE_MEMORY)
-        self.record_new_nodes()
-        placement = json.loads(run_cli("placement", "--topology", self.topology_file, "--json"))
-        self.replica_sites = {f"{home['keyspace']}@{home['home']}": home["sites"] for home in placement["homes"]}
-        self.sites = sorted({node["site"] for node in self.nodes.values()})
+class DefaultSizeCluster(ProcessCluster):
+    start_options = ("--heap", HEAP_SIZE, "--storage-memory", STORAGE_MEMORY)
 
 
 def read_unsettled_mebibytes(cluster, site):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://127.0.0.1:{cluster.get_node(site)['http_port']}/metrics", timeout=5) as response:
-        return round(float(re.search(r"^causalkv_\w*unsettled_bytes\S* (\S+)", response.read().decode(), re.MULTILINE)[1]) / 2 ** 20)
+    return round(float(re.search(r"^causalkv_\w*unsettled_bytes\S* (\S+)", cluster.fetch_metrics(site), re.MULTILINE)[1]) / 2 ** 20)
 
 
 def send_writes(connections, site):
@@ -69,5 +59,4 @@ def detect_violation(cluster, arguments):
     return False
 
 
-process_cluster.ProcessCluster = DefaultSizeCluster
-process_cluster.run_reproduction(detect_violation, list_independent_sites(3), writes=30, crashes=6)
+run_reproduction(detect_violation, list_independent_sites(3), cluster_class=DefaultSizeCluster, writes=30, crashes=6)

@@ -4,7 +4,8 @@ No disk or clock is faulty. With one node down, a new session must read an uncha
 
 import time
 
-from process_cluster import ErrorReply, print_step, run_reproduction
+from process_cluster import print_step, run_reproduction
+from resp_client import ErrorReply
 
 UNCHANGED_KEY, RECENT_KEY = "listings@s1/unchanged", "listings@s3/recent"
 TOPOLOGY = """name: two-regions

@@ -9,12 +9,18 @@ import os
 import socket
 import threading
 import time
+from pathlib import Path
 
-from core_cluster import HOST, print_step, run_reproduction
+from process_cluster import HarnessError, ProcessCluster, print_step, run_reproduction, wait_until
 
+HOST = "127.0.0.1"
 NODE_HOST = "127.0.0.2"
 PEER_HELLO_TYPE = b"\x80"
 CHUNK_BYTES = 16 << 10
+
+
+class DefaultSizeCluster(ProcessCluster):
+    start_options = ("--heap", "307m", "--storage-memory", "64m")
 
 
 class RateLimiter:
@@ -66,17 +72,15 @@ def accept_connections(port, get_limiters):
 
 
 def start_nodes_behind_proxies(cluster, get_limiters):
-    cluster.start_nodes("workloads/three-sites.yaml", "307m")
-    sites = list(cluster.nodes)
-    cluster.inject_fault("kill", *sites)
-    for site in sites:
+    cluster.kill_nodes(*cluster.sites)
+    for site in cluster.sites:
         config_file = cluster.directory / "nodes" / f"{site}-0" / "node.yaml"
         lines = [line for line in config_file.read_text().splitlines() if not line.startswith("listen_address")]
         config_file.write_text("\n".join([*lines, f"listen_address: {NODE_HOST}", ""]))
-        threading.Thread(target=accept_connections, args=(cluster.nodes[site]["port"], get_limiters), daemon=True).start()
-    cluster.heal_fault("kill", *sites)
-    while not all((cluster.query_node(site, "status") or {}).get("available") for site in sites):
-        time.sleep(0.5)
+        threading.Thread(target=accept_connections, args=(cluster.get_node(site)["port"], get_limiters), daemon=True).start()
+    cluster.start_nodes(*cluster.sites)
+    if not wait_until(lambda: cluster.run_command("status", "--check", check=False).returncode == 0, 60):
+        raise HarnessError("the cluster is not healthy 60 s after its restart")
     time.sleep(3)
 
 
@@ -101,4 +105,5 @@ def detect_violation(cluster, arguments):
     return failure_count >= 2
 
 
-run_reproduction(detect_violation, bytes_per_second=1_000_000, cli_options="")
+run_reproduction(detect_violation, Path("workloads/three-sites.yaml").read_text(), cluster_class=DefaultSizeCluster,
+                 bytes_per_second=1_000_000, cli_options="")

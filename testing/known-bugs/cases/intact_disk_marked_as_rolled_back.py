@@ -3,7 +3,8 @@ With one node down, a new session must read an unchanged key that has two runnin
 
 import time
 
-from process_cluster import ErrorReply, print_step, run_reproduction
+from process_cluster import print_step, run_reproduction
+from resp_client import ErrorReply
 
 UNCHANGED_KEY, RECENT_KEY = "listings@s1/unchanged", "listings@s3/recent"
 TOPOLOGY = """name: two-regions

@@ -1,7 +1,7 @@
 """A session writes while the only running nodes follow rebooted clocks that are one hour ahead. Those nodes lose their hosts and
 volumes. After the recovery and accept-loss, the session must be able to write with its token. --control keeps all clocks correct."""
 
-from process_cluster import list_independent_sites, print_step, run_cli, run_reproduction
+from process_cluster import describe_result, list_independent_sites, print_step, run_reproduction
 
 LOST_SITES = ["s1", "s2", "s3"]
 KEY = "listings@s1/key"
@@ -26,7 +26,7 @@ def detect_violation(cluster, arguments):
     cluster.write_rules()
     cluster.start_nodes(*cluster.sites)
     cluster.wait_until_ready(timeout_s=15)
-    print_step("accept-loss: " + " ".join(run_cli("accept-loss", "--all", "--seed", f"127.0.0.1:{cluster.base_port}", check=False).split()))
+    print_step("accept-loss: " + describe_result(cluster.run_command("accept-loss", "--all", check=False)))
     cluster.require_redis("s1", "", "SET", KEY, "new session")
     reply, _ = cluster.retry_redis("s1", token, "SET", KEY, "second", timeout_s=10)
     print_step(f"a new session has written the key, and the earlier session gets {reply!r}")

@@ -3,7 +3,8 @@ key that two running replicas hold. With --control, only the process restarts.""
 
 import time
 
-from process_cluster import ErrorReply, list_independent_sites, print_step, run_reproduction
+from process_cluster import list_independent_sites, print_step, run_reproduction
+from resp_client import ErrorReply
 
 
 def detect_violation(cluster, arguments):

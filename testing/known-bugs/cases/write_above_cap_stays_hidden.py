@@ -3,7 +3,8 @@ A new session must see that write, and must then be refused its dependency. --co
 
 import time
 
-from process_cluster import ErrorReply, list_independent_sites, print_step, run_reproduction
+from process_cluster import list_independent_sites, print_step, run_reproduction
+from resp_client import ErrorReply
 
 DEPENDENCY_KEY = "messages@s1/message"
 KEY = "messages@s3/edit"

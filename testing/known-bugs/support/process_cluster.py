@@ -4,7 +4,6 @@ The working directory must be the root of a checkout. Nodes are named SITE/INDEX
 """
 
 import argparse
-import asyncio
 import contextlib
 import json
 import os
@@ -19,6 +18,8 @@ import traceback
 import urllib.request
 from pathlib import Path
 
+from resp_client import ErrorReply, RespConnection
+
 START_TIME = time.monotonic()
 
 
@@ -30,54 +31,23 @@ class HarnessError(Exception):
     pass
 
 
-class ErrorReply(str):
-    @property
-    def code(self):
-        return self.split(" ", 1)[0]
-
-    def __repr__(self):
-        return f"ErrorReply({str(self)[:170]!r})"
-
-
-class RespConnection:
-    def __init__(self, port, timeout_s=15):
-        self.socket = socket.create_connection(("127.0.0.1", port), timeout_s)
-        self.reader = self.socket.makefile("rb")
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        self.reader.close()
-        self.socket.close()
-
-    def send_command(self, *arguments):
-        parts = [str(each).encode() for each in arguments]
-        self.socket.sendall(b"*%d\r\n" % len(parts) + b"".join(b"$%d\r\n%s\r\n" % (len(each), each) for each in parts))
-
-    def read_reply(self):
-        line = self.reader.readline()
-        if not line:
-            raise ConnectionError("the node closed the connection")
-        kind, body = line[:1], line[1:-2].decode("latin-1")
-        if kind in b"+-:":
-            return body if kind == b"+" else ErrorReply(body) if kind == b"-" else int(body)
-        if int(body) < 0:
-            return None
-        if kind == b"$":
-            return self.reader.read(int(body) + 2)[:-2].decode("latin-1")
-        return [self.read_reply() for _ in range(int(body))]
-
-    def run_command(self, *arguments):
-        self.send_command(*arguments)
-        return self.read_reply()
+def wait_until(condition, timeout_s):
+    """Returns the last result of condition()."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := condition()) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return result
 
 
-def run_cli(*arguments, check=True, timeout_s=200):
-    result = subprocess.run(["bin/causalkv", *map(str, arguments)], capture_output=True, text=True, timeout=timeout_s)
+def run_cli(*arguments, check=True):
+    result = subprocess.run(["bin/causalkv", *map(str, arguments)], capture_output=True, text=True, timeout=200)
     if check and result.returncode != 0:
         raise HarnessError(f"bin/causalkv {arguments} exited with status {result.returncode}: {result.stderr}")
-    return result.stdout if check else result.stdout + result.stderr
+    return result
+
+
+def describe_result(result):
+    return f"exit status {result.returncode}: {' '.join((result.stdout + result.stderr).split())[-400:]}"
 
 
 def list_independent_sites(count):
@@ -88,8 +58,7 @@ def list_independent_sites(count):
 
 
 class ProcessCluster:
-    image_parts = ("data",)
-    reboots_at_restore = False
+    start_options = ("--heap", "384m", "--storage-memory", "64m", "--jvm-option=-XX:TieredStopAtLevel=1")
 
     def __init__(self, root, topology_text, base_port, nodes_per_site=1):
         self.root = Path(root)
@@ -106,15 +75,17 @@ class ProcessCluster:
 
     def start_cluster(self):
         run_cli("cluster", "start", "--directory", self.directory, "--topology", self.topology_file,
-                "--base-port", self.base_port, "--nodes-per-site", self.nodes_per_site, "--heap", "384m",
-                "--storage-memory", "64m", "--jvm-option=-XX:TieredStopAtLevel=1")
+                "--base-port", self.base_port, "--nodes-per-site", self.nodes_per_site, *self.start_options)
         self.record_new_nodes()
-        placement = json.loads(run_cli("placement", "--topology", self.topology_file, "--json"))
+        self.record_placement()
+
+    def record_placement(self):
+        placement = json.loads(run_cli("placement", "--topology", self.topology_file, "--json").stdout)
         self.replica_sites = {f"{home['keyspace']}@{home['home']}": home["sites"] for home in placement["homes"]}
         self.sites = sorted({node["site"] for node in self.nodes.values()})
 
     def record_new_nodes(self):
-        for node in json.loads(run_cli("cluster", "status", "--directory", self.directory, "--json"))["nodes"]:
+        for node in json.loads(run_cli("cluster", "status", "--directory", self.directory, "--json").stdout)["nodes"]:
             name = f"{node['site']}/{node['index']}"
             if name not in self.nodes or self.nodes[name]["id"] < node["id"]:
                 node["command"] = Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")[:-1]
@@ -138,9 +109,6 @@ class ProcessCluster:
 
     def pause_nodes(self, *names):
         self.send_signal(names, signal.SIGSTOP)
-
-    def resume_nodes(self, *names):
-        self.send_signal(names, signal.SIGCONT)
 
     def kill_nodes(self, *names):
         """Suspends all nodes first, so that none sees the connections of another one close."""
@@ -167,14 +135,18 @@ class ProcessCluster:
                     self.children[node["id"]] = subprocess.Popen(node["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
                 node["pid"] = self.children[node["id"]].pid
 
-    def replace_node(self, site, seed_site, *options):
-        """Starts the replacement of SITE/0, and runs the new node as SITE/1."""
-        seed = ("--seed", f"127.0.0.1:{self.get_node(seed_site)['port']}")
+    def run_command(self, *arguments, check=True):
+        """Runs a command of bin/causalkv with the running nodes as its seeds."""
+        seeds = ",".join(f"127.0.0.1:{self.nodes[name]['port']}" for name in filter(self.is_running, self.nodes))
+        return run_cli(*arguments, "--seed", seeds, check=check)
+
+    def add_node(self, site):
+        """Adds the node SITE/1, and starts it."""
         node_id, old_node = len(self.nodes), self.get_node(site)
         port, directory = self.base_port + 4 * node_id, self.directory / "nodes" / f"{site}-1"
-        run_cli("topology", "replace-node", f"{site}/0", "--address", f"{site}=127.0.0.1:{port}", "--no-wait", *options, *seed)
+        self.run_command("topology", "add-node", site, "--address", f"{site}=127.0.0.1:{port}", "--no-wait")
         directory.mkdir()
-        run_cli("topology", "export-map", directory / "cluster-map.bin", *seed)
+        self.run_command("topology", "export-map", directory / "cluster-map.bin")
         old_config = Path(old_node["command"][-1])
         (directory / "node.yaml").write_text(
             old_config.read_text().replace(str(old_config.parent), str(directory))
@@ -188,23 +160,6 @@ class ProcessCluster:
         """part is 'data' (the volume) or 'started' (the host's records)."""
         return Path(self.get_node(name)["data_directory"]).parent / part
 
-    def copy_image(self, name, parts=None, label="image", is_resumed=True):
-        """Copies the directories of a suspended node, as a snapshot of its disk does."""
-        self.pause_nodes(name)
-        time.sleep(0.05)
-        for part in parts or self.image_parts:
-            shutil.rmtree(self.get_path(name, f"{part}.{label}"), ignore_errors=True)
-            shutil.copytree(self.get_path(name, part), self.get_path(name, f"{part}.{label}"))
-        if is_resumed:
-            self.resume_nodes(name)
-
-    def restore_image(self, name, parts=None, label="image"):
-        for part in parts or self.image_parts:
-            self.delete_directory(name, part)
-            self.get_path(name, f"{part}.{label}").rename(self.get_path(name, part))
-        if "started" in (parts or self.image_parts) and self.reboots_at_restore:
-            self.clear_memory(name)
-
     def clear_memory(self, name):
         """Deletes the stopped node's copy of its batch counter in shared memory, as a reboot does."""
         for counter_file in self.get_path(name, "started").glob(f"*-node-{self.get_node(name)['id']}-batches"):
@@ -216,9 +171,6 @@ class ProcessCluster:
 
     def unmount_volume(self, name):
         self.get_path(name).rename(self.get_path(name, "data.volume"))
-
-    def remount_volume(self, name):
-        self.restore_image(name, ("data",), label="volume")
 
     def write_rules(self):
         def encode_endpoint(name):
@@ -249,6 +201,11 @@ class ProcessCluster:
         with contextlib.suppress(OSError), opener.open(f"http://127.0.0.1:{self.get_node(name)['http_port']}/ready", timeout=1):
             return True
         return False
+
+    def fetch_metrics(self, name):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://127.0.0.1:{self.get_node(name)['http_port']}/metrics", timeout=10) as response:
+            return response.read().decode()
 
     def wait_until_ready(self, names=None, timeout_s=40):
         """Returns the nodes that are not ready after timeout_s."""
@@ -283,29 +240,6 @@ class ProcessCluster:
             raise HarnessError(f"{command[:2]} failed at {name}: {reply}")
         return reply, token
 
-    def merge_tokens(self, name, *tokens):
-        """Returns the union of the tokens, or an ErrorReply."""
-        with RespConnection(self.get_node(name)["resp_port"]) as connection:
-            for token in tokens:
-                if isinstance(reply := connection.run_command("SESSION", "IMPORT", token), ErrorReply):
-                    return reply
-            return connection.run_command("SESSION", "EXPORT")
-
-    def decode_token(self, token):
-        return " ".join(run_cli("token", "decode", token, "--json", check=False).split())
-
-    def list_divergences(self):
-        """Returns the nodes that give no digest, or else the shards whose replicas differ."""
-        from native_client import run_json_command
-        digests, silent_nodes = {}, []
-        for name, node in self.nodes.items():
-            try:
-                for digest in asyncio.run(asyncio.wait_for(run_json_command(node["port"], "digest"), 10)):
-                    digests.setdefault(digest["shard_id"], set()).add((digest["key_count"], digest["hash"]))
-            except (OSError, EOFError, asyncio.TimeoutError):
-                silent_nodes.append(name)
-        return silent_nodes or [f"shard {shard_id}" for shard_id, values in digests.items() if len(values) > 1]
-
     def read_log(self, name):
         return Path(self.get_node(name)["log_file"]).read_text(errors="replace")
 
@@ -320,9 +254,9 @@ class ProcessCluster:
 
 
 @contextlib.contextmanager
-def open_cluster(topology_text, base_port, nodes_per_site=1, output_directory=None):
+def open_cluster(cluster_class, topology_text, base_port, nodes_per_site, output_directory):
     root = tempfile.mkdtemp(prefix="causalkv-history-")
-    cluster = ProcessCluster(root, topology_text, base_port, nodes_per_site)
+    cluster = cluster_class(root, topology_text, base_port, nodes_per_site)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         cluster.start_cluster()
@@ -334,22 +268,17 @@ def open_cluster(topology_text, base_port, nodes_per_site=1, output_directory=No
         shutil.rmtree(root, ignore_errors=True)
 
 
-def run_reproduction(detect_violation, topology_text, nodes_per_site=1, **option_defaults):
+def run_reproduction(detect_violation, topology_text, nodes_per_site=1, cluster_class=ProcessCluster, **option_defaults):
     """Runs detect_violation(cluster, arguments). Exits with 1 if it returns true, 0 if false, and 2 if it raises."""
     parser = argparse.ArgumentParser(description=sys.modules["__main__"].__doc__)
     parser.add_argument("--base-port", type=int, default=10000)
     parser.add_argument("--control", action="store_true", help="leave the trigger out")
-    parser.add_argument("--machine-image", action="store_true", help="an image has the 'started' directory too")
-    parser.add_argument("--reboot", action="store_true", help="the machine reboots when its image is restored")
     parser.add_argument("--output-directory", help="receives the nodes' logs")
     for name, default in option_defaults.items():
         parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default)
     arguments = parser.parse_args()
     try:
-        with open_cluster(topology_text, arguments.base_port, nodes_per_site, arguments.output_directory) as cluster:
-            if arguments.machine_image:
-                cluster.image_parts = ("data", "started")
-            cluster.reboots_at_restore = arguments.reboot
+        with open_cluster(cluster_class, topology_text, arguments.base_port, nodes_per_site, arguments.output_directory) as cluster:
             is_violated = detect_violation(cluster, arguments)
     except Exception:
         traceback.print_exc()
