@@ -161,8 +161,9 @@ class ProcessCluster:
         return Path(self.get_node(name)["data_directory"]).parent / part
 
     def clear_memory(self, name):
-        """Deletes the stopped node's copy of its batch counter in shared memory, as a reboot does."""
+        """Deletes the stopped node's batch counter in shared memory, and invalidates its counter file's write stamp, as a reboot does."""
         for counter_file in self.get_path(name, "started").glob(f"*-node-{self.get_node(name)['id']}-batches"):
+            counter_file.touch()
             for copy in Path("/dev/shm").glob(f"causalkv-*/{counter_file.name}-*"):
                 copy.unlink()
 
