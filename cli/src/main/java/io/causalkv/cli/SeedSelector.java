@@ -117,7 +117,7 @@ final class SeedSelector {
                 .findFirst()
                 .orElseThrow(() -> new IOException(String.format(
                         Locale.ROOT,
-                        "no node accepted the connection (%d tried): %s",
+                        "no node accepted the connection (%d tried; a seed is a native port, not a Redis or HTTP port): %s",
                         probes.size(),
                         probes.getFirst().exceptionNow().getMessage())));
     }

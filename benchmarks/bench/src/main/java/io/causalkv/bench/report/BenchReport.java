@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a run. docs/benchmarking.md defines the fields; the JSON form has their names in snake case. */
+/** The result of a run. journal/load-generator.md defines the fields; the JSON form has their names in snake case. */
 public record BenchReport(
         Run run,
         boolean passed,
