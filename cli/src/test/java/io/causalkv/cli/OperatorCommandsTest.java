@@ -1,14 +1,18 @@
 package io.causalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.awaitility.Awaitility.await;
 
 import io.causalkv.cluster.LocalCluster;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -117,6 +121,17 @@ class OperatorCommandsTest {
                         .execute(importArguments))
                 .isEqualTo(ExitStatus.FAILURE);
         assertThat(CommandResult.runCommand(importArguments).output()).startsWith("Imported 1 items");
+
+        runJson(0, "topology", "set-keyspace", "notes", "--replicas=3", "--no-wait");
+        List<String> logFiles = nodes.findValuesAsString("log_file");
+        await().atMost(ForcedRemovalTest.TIMEOUT)
+                .untilAsserted(() -> assertThat(logFiles.stream()
+                                .map(file -> contentOf(new File(file)))
+                                .collect(Collectors.joining()))
+                        .contains(
+                                "event=audit user=admin action=change_import",
+                                "event=audit user=admin action=backup_task type=Export",
+                                "event=audit user=admin action=change_topology"));
     }
 
     private JsonNode runJson(int expectedStatus, String... arguments) {

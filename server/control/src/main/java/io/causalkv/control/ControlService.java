@@ -2,6 +2,7 @@ package io.causalkv.control;
 
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.NodeService;
+import io.causalkv.server.admin.AuditLog;
 import io.causalkv.server.admin.Json;
 import io.causalkv.topology.change.SilentNode;
 import java.io.Closeable;
@@ -28,9 +29,11 @@ public final class ControlService implements NodeService {
         node.registerAdminCommand(
                 ControlCommands.START, payload -> host.startVoting(ControlCodec.START.decode(payload)));
         node.registerAdminCommand(ControlCommands.JOIN, payload -> host.joinGroup(ControlCodec.START.decode(payload)));
-        node.registerAdminCommand(ControlCommands.UPGRADE, _ -> host.raiseFeatureLevel());
-        node.registerAdminCommand(ControlCommands.CONFIRM_STOPPED, host::confirmStopped);
-        node.registerAdminCommand(ControlCommands.SUBMIT, host::submitTarget);
+        node.registerAdminCommand(
+                ControlCommands.UPGRADE, AuditLog.auditCommand("upgrade", _ -> host.raiseFeatureLevel()));
+        node.registerAdminCommand(
+                ControlCommands.CONFIRM_STOPPED, AuditLog.auditCommand("confirm_stopped", host::confirmStopped));
+        node.registerAdminCommand(ControlCommands.SUBMIT, AuditLog.auditCommand("change_topology", host::submitTarget));
         node.registerAdminCommand(
                 ControlCommands.STATUS,
                 _ -> CompletableFuture.supplyAsync(

@@ -3,6 +3,7 @@ package io.causalkv.server;
 import io.causalkv.client.transport.EventLoops;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.message.MergeCodec;
+import io.causalkv.server.admin.AuditLog;
 import io.causalkv.server.admin.LossCommand;
 import io.causalkv.server.admission.ConnectionAcceptor;
 import io.causalkv.server.config.NodeConfig;
@@ -78,7 +79,8 @@ public final class SalvageServer implements AutoCloseable {
             return created;
         });
         var losses = new LossCommand(runtime.getProtocol(), Thread::startVirtualThread);
-        runtime.getAdminCommands().registerCommand(MergeCodec.COMMAND, losses::executeMergeRequest);
+        runtime.getAdminCommands()
+                .registerCommand(MergeCodec.COMMAND, AuditLog.createCommand(losses::executeMergeRequest));
         var acceptor = new ConnectionAcceptor(
                 loop,
                 security.isEnabled(),

@@ -62,7 +62,8 @@ public final class LocalCluster implements Closeable {
     public static LocalCluster open(Path directory) {
         if (!exists(directory)) {
             throw new IllegalArgumentException(
-                    "%s contains no cluster of 'cluster start'; create one, or reach other nodes with --seed".formatted(directory));
+                    "%s contains no cluster of 'cluster start'; create one, or reach other nodes with --seed"
+                            .formatted(directory));
         }
         return new LocalCluster(directory, Ownership.NOTHING);
     }

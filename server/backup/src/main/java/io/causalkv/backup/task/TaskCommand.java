@@ -7,7 +7,8 @@ import io.causalkv.backup.repository.SegmentReader;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.server.NodeContext;
-import io.causalkv.server.admin.AdminCommand;
+import io.causalkv.server.admin.AuditLog;
+import io.causalkv.server.security.Principal;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs each {@link TaskSpec} on a thread of its own, for as long as its command polls it. It needs the admin right on all keyspaces. */
-public final class TaskCommand implements AdminCommand, Closeable {
+public final class TaskCommand implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TaskCommand.class);
     private static final Duration LEASE = Duration.ofSeconds(15);
     private static final int MAX_TASK_COUNT = 256;
@@ -45,14 +46,14 @@ public final class TaskCommand implements AdminCommand, Closeable {
 
     public static TaskCommand registerCommand(NodeContext node) {
         var command = new TaskCommand(node);
-        node.registerAdminCommand(TaskRequest.COMMAND, command);
+        node.registerAdminCommand(TaskRequest.COMMAND, AuditLog.createCommand(command::executeRequest));
         return command;
     }
 
-    @Override
-    public CompletableFuture<byte[]> execute(byte[] payload) {
+    private CompletableFuture<byte[]> executeRequest(Principal principal, byte[] payload) {
         return CompletableFuture.supplyAsync(
-                () -> handleRequest(BackupJson.decodeMessage(payload, TaskRequest.class)), Thread::startVirtualThread);
+                () -> handleRequest(principal, BackupJson.decodeMessage(payload, TaskRequest.class)),
+                Thread::startVirtualThread);
     }
 
     @Override
@@ -61,12 +62,14 @@ public final class TaskCommand implements AdminCommand, Closeable {
         entriesById.keySet().forEach(this::cancelTask);
     }
 
-    private byte[] handleRequest(TaskRequest request) {
+    private byte[] handleRequest(Principal principal, TaskRequest request) {
         if (request.cancelled()) {
             cancelTask(request.taskId());
             return new byte[0];
         }
         if (request.spec() != null) {
+            AuditLog.logAction(
+                    principal, "backup_task type=" + request.spec().getClass().getSimpleName());
             startTask(request.taskId(), request.spec());
         }
         Entry entry = entriesById.get(request.taskId());

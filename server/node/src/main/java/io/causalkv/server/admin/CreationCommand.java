@@ -5,6 +5,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.model.ReplicaPhase;
+import io.causalkv.server.security.Principal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Lets a node create its shards until it stops, if the payload is not empty, and returns its {@link Progress}. */
-public record CreationCommand(ProtocolNode protocol, Executor blockingExecutor) implements AdminCommand {
+public record CreationCommand(ProtocolNode protocol, Executor blockingExecutor) {
     public static final String NAME = "create-shards";
 
     /** Whether one of the node's replicas waits for its creation, and whether one lacks a shard that has existed. */
@@ -52,9 +53,9 @@ public record CreationCommand(ProtocolNode protocol, Executor blockingExecutor) 
         }
     }
 
-    @Override
-    public CompletableFuture<byte[]> execute(byte[] payload) {
+    public CompletableFuture<byte[]> executeRequest(Principal principal, byte[] payload) {
         if (payload.length > 0) {
+            AuditLog.logAction(principal, "create_cluster");
             protocol.setCreationAllowed(true);
         }
         var replicas = protocol.getDiagnostics().replicas();

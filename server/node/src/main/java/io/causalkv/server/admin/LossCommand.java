@@ -6,6 +6,8 @@ import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.ShardCondition;
 import io.causalkv.protocol.message.MergeCodec;
 import io.causalkv.protocol.message.MergeReply;
+import io.causalkv.protocol.message.MergeRequest;
+import io.causalkv.server.security.Principal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -33,9 +35,15 @@ public record LossCommand(ProtocolNode protocol, Executor blockingExecutor) impl
     }
 
     /** Executes {@link MergeCodec#COMMAND}. */
-    public CompletableFuture<byte[]> executeMergeRequest(byte[] payload) {
+    public CompletableFuture<byte[]> executeMergeRequest(Principal principal, byte[] payload) {
+        MergeRequest request = MergeCodec.decodeRequest(payload);
+        if (request.operation() instanceof MergeRequest.Open) {
+            AuditLog.logAction(principal, "merge_shards shards=\"" + request.shardIds() + "\"");
+        } else if (request.operation() instanceof MergeRequest.Commit) {
+            AuditLog.logAction(principal, "accept_loss shards=\"" + request.shardIds() + "\"");
+        }
         var reply = new CompletableFuture<MergeReply>();
-        protocol.getMergeService().handleRequest(MergeCodec.decodeRequest(payload), reply::complete);
+        protocol.getMergeService().handleRequest(request, reply::complete);
         // A cursor that is closed during a read may never call back, and the node limits its unfinished commands.
         return reply.orTimeout(10, TimeUnit.MINUTES).thenApplyAsync(MergeCodec::encodeReply, blockingExecutor);
     }
