@@ -34,7 +34,7 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(
             names = "--nodes",
             paramLabel = "N",
-            description = "Run LARGE_CLUSTER, or AGED_CLUSTER, with at least N nodes on 12 sites.")
+            description = "Run LARGE_CLUSTER, AGED_CLUSTER or ROUTINE_FAILURES with at least N nodes on 12 sites.")
     private @Nullable Integer nodeCount;
 
     @Option(names = "--threads", paramLabel = "N", description = "Seeds that run at once (default: one per core).")
@@ -66,7 +66,7 @@ final class SimulateCommand implements Callable<Integer> {
         if (nodeCount != null && (nodeCount < 1 || (scenarioKind != null && !scenarioKind.isLarge()))) {
             throw new IllegalArgumentException(String.format(
                     Locale.ROOT,
-                    "--nodes is %d, but must be at least 1, with the scenario LARGE_CLUSTER or AGED_CLUSTER",
+                    "--nodes is %d, but must be at least 1, with the scenario LARGE_CLUSTER, AGED_CLUSTER or ROUTINE_FAILURES",
                     nodeCount));
         }
         var trace = new Trace(traceLevel, output::printProgress);
@@ -84,9 +84,7 @@ final class SimulateCommand implements Callable<Integer> {
         return nodeCount == null
                 ? ScenarioGenerator.drawScenario(seed, scenarioKind)
                 : ScenarioGenerator.drawLargeScenario(
-                        seed,
-                        scenarioKind == ScenarioKind.AGED_CLUSTER ? scenarioKind : ScenarioKind.LARGE_CLUSTER,
-                        nodeCount);
+                        seed, scenarioKind == null ? ScenarioKind.LARGE_CLUSTER : scenarioKind, nodeCount);
     }
 
     private static String formatReport(SimulationReport report) {

@@ -23,4 +23,7 @@ public interface FaultHistory {
      * {@code failed}, or {@link Long#MAX_VALUE} if {@code survivor} had no earlier outage.
      */
     long computeLastOverlapMicros(SimulatedNode survivor, SimulatedNode failed);
+
+    /** Returns whether {@code survivor} has returned from a power loss during the current outage of {@code failed}. */
+    boolean hasRebootedDuringOutage(SimulatedNode survivor, SimulatedNode failed);
 }

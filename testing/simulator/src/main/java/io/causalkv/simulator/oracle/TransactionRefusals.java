@@ -119,9 +119,10 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
         // A member that may have forgotten its votes is down until all others have answered it.
         return !downNodes.isEmpty()
                         && classifier.getHealthyReplicas(key).stream()
-                                .anyMatch(node -> (node.getRebootCount() > 0 || nodesWithReplacedDisk.contains(node))
-                                        && faults.computeLastOverlapMicros(node, downNodes.getFirst())
-                                                < transitionMicros)
+                                .anyMatch(node -> faults.hasRebootedDuringOutage(node, downNodes.getFirst())
+                                        || ((node.getRebootCount() > 0 || nodesWithReplacedDisk.contains(node))
+                                                && faults.computeLastOverlapMicros(node, downNodes.getFirst())
+                                                        < transitionMicros))
                 ? "register_not_copied"
                 : null;
     }

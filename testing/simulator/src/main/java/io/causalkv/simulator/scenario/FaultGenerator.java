@@ -254,6 +254,7 @@ final class FaultGenerator {
             case PARTIAL_PARTITION -> outages.drawPartialPartition();
             case SLOW_NODES -> outages.drawSlowNodes();
             case AGED_CLUSTER -> outages.drawAgedClusterFaults();
+            case ROUTINE_FAILURES -> outages.drawRoutineFailures();
             case LARGE_CLUSTER -> outages.drawLargeClusterOutage();
         };
     }

@@ -81,6 +81,14 @@ public final class FaultInjector implements FaultHistory {
                 .orElse(Long.MAX_VALUE);
     }
 
+    @Override
+    public boolean hasRebootedDuringOutage(SimulatedNode survivor, SimulatedNode failed) {
+        return endedFaults.stream()
+                .filter(reboot -> reboot.action() == Fault.NodeAction.POWER_LOSS && takesDown(reboot, survivor))
+                .anyMatch(reboot -> activeFaults.stream()
+                        .anyMatch(outage -> takesDown(outage, failed) && outage.startMicros() < reboot.getEndMicros()));
+    }
+
     List<Fault> getActiveFaults() {
         return activeFaults;
     }

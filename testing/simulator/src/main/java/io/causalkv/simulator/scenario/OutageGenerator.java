@@ -83,6 +83,38 @@ final class OutageGenerator {
         return faults;
     }
 
+    /** 1% of the nodes are dead, and half as many have a slow disk, until the second of the large groups returns. */
+    List<Fault> drawRoutineFailures() {
+        long rebootMicros = firstStartMicros + 15 * SECOND;
+        long firstHealMicros = rebootMicros + 10 * SECOND;
+        long lastHealMicros = firstHealMicros + 60 * SECOND;
+        int deadCount = Math.max(1, map.getNodes().size() / 100);
+        List<Fault> faults = new ArrayList<>();
+        for (Node node : random.drawSample(map.getNodes(), deadCount + Math.ceilDiv(deadCount, 2))) {
+            long latencyMicros = random.drawOne(300, 600, 900) * MILLISECOND;
+            faults.add(new Fault(
+                    faults.size() < deadCount
+                            ? NodeAction.POWER_LOSS
+                            : new Fault.SlowDisk(latencyMicros, latencyMicros),
+                    Scope.ofNodes(node.id()),
+                    firstStartMicros,
+                    lastHealMicros - firstStartMicros));
+        }
+        List<List<Site>> largeGroups = random.drawSample(
+                groups.stream().filter(group -> group.size() > 1).toList(), 2);
+        faults.add(new Fault(
+                NodeAction.POWER_LOSS,
+                Scope.ofSites(largeGroups.getFirst()),
+                rebootMicros,
+                firstHealMicros - rebootMicros));
+        faults.add(new Fault(
+                NodeAction.POWER_LOSS,
+                Scope.ofSites(largeGroups.getLast()),
+                rebootMicros,
+                lastHealMicros - rebootMicros));
+        return faults;
+    }
+
     /** 2% of the nodes die at different times. Others restart and pause throughout, except in the two large outages. */
     List<Fault> drawAgedClusterFaults() {
         long outageStartMicros = firstStartMicros + 60 * SECOND;

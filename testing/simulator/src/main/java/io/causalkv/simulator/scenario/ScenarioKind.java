@@ -43,7 +43,9 @@ public enum ScenarioKind {
     /** The reference deployment with many nodes per site: some are down throughout, and both large groups fail. */
     LARGE_CLUSTER(0),
     /** The same deployment after many replacements, with dead nodes, restarts and pauses; then an outage of both large groups, and a restart of all nodes. */
-    AGED_CLUSTER(0);
+    AGED_CLUSTER(0),
+    /** The same deployment with dead and slow nodes throughout; both large groups reboot, and return a minute apart. It has all kinds of users. */
+    ROUTINE_FAILURES(0);
 
     private final int weight;
 
@@ -70,7 +72,7 @@ public enum ScenarioKind {
     }
 
     public boolean isLarge() {
-        return this == LARGE_CLUSTER || this == AGED_CLUSTER;
+        return this == LARGE_CLUSTER || this == AGED_CLUSTER || this == ROUTINE_FAILURES;
     }
 
     /** Returns whether availability and visibility are checked during the faults. */
@@ -96,7 +98,8 @@ public enum ScenarioKind {
                     PARTIAL_PARTITION,
                     SLOW_NODES,
                     LARGE_CLUSTER,
-                    AGED_CLUSTER -> true;
+                    AGED_CLUSTER,
+                    ROUTINE_FAILURES -> true;
         };
     }
 }

@@ -94,13 +94,13 @@ class SeedTest {
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"LARGE_CLUSTER", "AGED_CLUSTER"})
+            names = {"LARGE_CLUSTER", "AGED_CLUSTER", "ROUTINE_FAILURES"})
     void findsNoViolationInEachScenario(ScenarioKind kind) {
         assertThat(runSeeds(kind, 2).violations()).isEmpty();
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"LARGE_CLUSTER", "AGED_CLUSTER"})
+    @EnumSource(names = {"LARGE_CLUSTER", "AGED_CLUSTER", "ROUTINE_FAILURES"})
     void runsSeveralNodesPerSiteOfTheReferenceDeployment(ScenarioKind kind) {
         SeedResult result = Simulation.runScenario(
                 0, ScenarioGenerator.drawLargeScenario(0, kind, 36), Trace.NONE, MessageFilter.NONE);
