@@ -319,7 +319,7 @@ The new scenarios change the shuffle, so seed 16201 now needs `--scenarios` with
 | finding | cause | outcome |
 | --- | --- | --- |
 | A `SETNX` or `HSETNX` without a reply brought a key back after an acknowledged `DEL`, every time, also with `SESSION RUN AT` | writing an absent item did not count as overwriting | fixed in 2a3346ba |
-| An abandoned plain write replaced the result of a later acknowledged `INCR`, in 4 of 28 cases at a paused node | a result keeps its base's timestamp | not fixed. The guarantees allowed it, and the Redis page, which did not, now does |
+| An abandoned plain write replaced the result of a later acknowledged `INCR`, in 4 of 28 cases at a paused node | a result keeps its base's timestamp | fixed by [a check before a late write](redis-contact-time.md#results-of-transactions) |
 | After `DEL` the feed delivered the delete of an internal field that is not UTF-8, which stopped a consumer that decodes text | its filter knew two of the three reserved sort keys | fixed in bcba7244 |
 | After an accepted loss, an old session's transaction ran on the older value, and only then failed with `DATA_LOST`. Each retry ran again | only the client compared the session's start, after the reply | fixed in 7024ca92 |
 

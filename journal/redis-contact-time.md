@@ -40,6 +40,25 @@ Acknowledged replies at first raised the contact time after a half-close too. A 
 | no proof after a half-close | Rejected on paper: a pipeline from netcat would fail after 5 s, and wholly after a pause |
 | **replies keep the pipeline running, but the contact time stops 100 ms before its last byte arrived, or at a later proof** | Chosen. Each write reads its key, and is refused if another connection has changed it. Versions trail the replies by at most 5 s, lest they expire |
 
+## Results of transactions
+
+A result keeps the timestamp of its base, so a backdated write still exceeds it. An abandoned `MULTI` that waited at a paused node replaced a later, acknowledged `INCR`: its first replies made the closed
+socket reset the connection, and a reset connection's writes started at once. `LateWriteTest` found two more ways: a call with `AT` that a proxy has delayed, and the node's own retries of a write across a partition.
+
+| option | result |
+| --- | --- |
+| refuse what was read after a pause, also after a reset | Not chosen: it covers only the first of the three, and drops writes that conflict with nothing |
+| give a result the leader's time | Rejected on paper: it would overwrite a concurrent put that it has not seen, and that is acknowledged later |
+| replicas refuse a put that is older than a result | Rejected on paper: a replica cannot tell whether the client still waits, and a restart must commit what it has logged |
+| send the late write as a conditional transaction | Rejected on paper: its version differs from that of a repetition, so a write with `AT` could take effect twice |
+| **a linearizable read before each late attempt** (`LateWriteCheck`) | Chosen. The three tests fail without it. A write of a connected client costs nothing more, and a late one takes one more round of its leader |
+
+An attempt is late from 50 ms after the last proof of presence of a closed socket, from 500 ms if the client still accepts replies, and from 1 s after the time of `AT`, before which the packages do not give up.
+The first form counted a reply as accepted while it still waited in the node's own buffer, and so missed the original case.
+
+An attempt that is already on its way to a replica, or in its log, stays concurrent with a transaction and is ordered after it. No node knows both that its client has left and that no other copy was acknowledged.
+Without a quorum for transactions, a client that may still wait writes unchecked, since its key must stay writable.
+
 ## What remains
 
 - One client sends 1 MB, half-closes and writes elsewhere. Another writes elsewhere first, and then sends the end of the same pipeline, which must win. Behind a full window, the node receives the same segments at the same times.
@@ -65,7 +84,7 @@ A version exceeds every position in its context, and so every version in its cau
 
 A command that got no reply may take effect later, as in Redis, and the node prevents that from overwriting a later write wherever it can know.
 Commands run for up to 5 s after a disconnection, but each write is dated at the last time at which its client had provably not closed or half-closed, so it loses to every put and delete since.
-As any indeterminate plain write, it can replace the result of a later [transaction](../docs/guarantees.md#transactions) such as `INCR`, and a late `INCR` still adds.
+A late `INCR` still adds.
 Only a command that the network, a proxy or [a full receive window](../docs/guarantees.md#failed-writes) delivers late looks like a new one, and wins; the Java client and [writes with a time](../docs/redis.md#writes-with-a-time) are not exposed to that.
 A client that closes its sending side, as netcat does, still gets its replies, or one `OVERLOADED` for all commands that did not fit in memory.
 Its writes, and those of a pipeline that exceeds the node's buffers, fail with `TIMEOUT`, unwritten, if the client may have left and the key has changed since,

@@ -21,11 +21,9 @@ from harness import HOME, Cluster, Session, check_condition, counts, run_in_para
 import causalkv
 
 TOPOLOGY = (HOME / "workloads/three-regions.yaml").read_text()
-PLAIN_WRITES = [
+FIRST_WRITES = [
     [["SET", "K", "100"]], [["SETEX", "K", "1000", "100"]], [["MSET", "K", "100"]], [["DEL", "K"]], [["HSET", "K", "f", "100"]],
     [["HDEL", "K", "f"]], [["MULTI"], ["SET", "K", "100"], ["HSET", "K", "f", "100"], ["EXEC"]],
-]
-FIRST_WRITES = PLAIN_WRITES + [
     [["GETSET", "K", "100"]], [["SET", "K", "100", "XX"]], [["SET", "K", "100", "KEEPTTL"]], [["GETDEL", "K"]], [["SETNX", "K", "100"]],
     [["PEXPIRE", "K", "1"]], [["HSETNX", "K", "f", "100"]], [["EVAL", "return redis.call('SET', KEYS[1], 100)", "1", "K"]],
     [["MULTI"], ["GET", "K"], ["SET", "K", "100"], ["HSET", "K", "f", "100"], ["EXEC"]],
@@ -180,8 +178,6 @@ def run_round(cluster, mode, round_index):
         state = read_state(sessions[key], key)
         if mode == "control":
             counts["overwrites in the control"] += state != states[key]
-        elif later == "transaction" and not is_acknowledged and first in PLAIN_WRITES:
-            counts["results that an indeterminate plain write replaced, as it may"] += state != states[key]
         else:
             outcome = "acknowledged" if is_acknowledged else "unanswered"
             check_condition(state == states[key], f"{mode}: a later {later} survives an {outcome} write",

@@ -176,6 +176,7 @@ final class BatchWrite implements PolledTask {
         inFlightBytes += byteCount;
         SessionState writer = initial.copyState();
         writer.setVersionTimeMapper(session.getVersionTimeMapper());
+        writer.setWriteRetryCondition(session.getWriteRetryCondition());
         Consumer<WriteOutcome> recorder = outcome -> {
             if (outcomes[index] == null) {
                 collectWrite(writer, outcome);

@@ -134,6 +134,11 @@ abstract class Operation {
         return true;
     }
 
+    /** Returns whether the next attempt must wait. It is asked again until the deadline. */
+    boolean isHeldBack() {
+        return false;
+    }
+
     /** Returns whether another attempt may follow one that may have run. */
     boolean isIdempotent() {
         return true;
@@ -339,6 +344,10 @@ abstract class Operation {
     /** Sends an attempt to a replica that {@link Router} chose. */
     final void sendAttempt(NodeLink link, long nowMicros) {
         QueuePolicy.leaveQueue(this);
+        if (isHeldBack()) {
+            setTimer(nowMicros + RECHECK_MICROS);
+            return;
+        }
         Shard target = Objects.requireNonNull(shard);
         triedMask |= getMemberBit(link);
         long expectedMicros =

@@ -6,6 +6,7 @@ import io.causalkv.core.wire.Request;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class SessionState {
     private @Nullable Context inherited;
 
     private @Nullable LongUnaryOperator versionTimeMapper;
+    private @Nullable BooleanSupplier writeRetryCondition;
 
     public SessionState() {
         this(Context.EMPTY, 0);
@@ -80,6 +82,19 @@ public final class SessionState {
     @Nullable
     LongUnaryOperator getVersionTimeMapper() {
         return versionTimeMapper;
+    }
+
+    /**
+     * Holds back each attempt of a write after its first while {@code condition} is false. A proxy uses it when its own client may
+     * have left. Call it on the engine's thread. Null removes the condition.
+     */
+    public void setWriteRetryCondition(@Nullable BooleanSupplier condition) {
+        writeRetryCondition = condition;
+    }
+
+    @Nullable
+    BooleanSupplier getWriteRetryCondition() {
+        return writeRetryCondition;
     }
 
     /** Returns the timestamp of a version that is assigned at the cluster time {@code nowMicros}. */

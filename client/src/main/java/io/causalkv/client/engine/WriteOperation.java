@@ -21,6 +21,7 @@ import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +123,12 @@ final class WriteOperation extends Operation {
     @Override
     boolean allowsHedging() {
         return !isImport;
+    }
+
+    @Override
+    boolean isHeldBack() {
+        BooleanSupplier condition = session.getWriteRetryCondition();
+        return condition != null && !items.isEmpty() && !condition.getAsBoolean();
     }
 
     @Override

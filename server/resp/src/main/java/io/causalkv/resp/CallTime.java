@@ -27,6 +27,14 @@ record CallTime(long timeMicros, boolean isRepeated) {
     /** A transaction that arrives within this time is not refused for concurrent writes, so those on a hot key make progress. */
     private static final long TRANSACTION_GRACE_MICROS = 500_000;
 
+    /** A client must not report a call as indeterminate earlier than this after its time. */
+    private static final long MIN_ABANDONMENT_MICROS = 1_000_000;
+
+    /** Returns whether the client may have given up the call, and run a transaction since. */
+    boolean mayBeAbandoned(long nowMicros) {
+        return nowMicros - timeMicros > MIN_ABANDONMENT_MICROS;
+    }
+
     /** Returns the time of the command at {@code index} in the call. */
     CallTime advanceTime(int index) {
         return new CallTime(timeMicros + index, isRepeated);
