@@ -40,7 +40,8 @@ Waiting does not shorten the overload: it turns refusals into latency. The worst
 The wait is tied to a return because a lasting overload needs short queues ([client-overload.md](client-overload.md)). In a large cluster some node has usually just returned, so a queue that has
 overflowed for 5 s ends it.
 
-The work of a tick in `ChangeRecorder` is still proportional to the undecided writes, since each part of a list replaces them all. That is now a comparison and the encoding for each. Sending only differences needs a new format.
+The work of a tick in `ChangeRecorder` was still proportional to the undecided writes, since each part of a list replaced them all. From feature level 5 a part continues the previous one, and `StreamScanner` visits
+a write only when it arrives and when it is decided. A stream is scanned again only if a transfer or a dependency marker has changed it out of order. Its own gain was not measured.
 
 ## Without effect
 

@@ -15,6 +15,7 @@ import static io.causalkv.protocol.message.ReplicaFields.writeNullable;
 
 import io.causalkv.core.wire.ContextCodec;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 
 /** The encodings of the messages of the frontier computation, without their type bytes. */
 final class FrontierFields {
@@ -60,28 +61,41 @@ final class FrontierFields {
                 .writeInt(list.rangeEpoch())
                 .writeLong(list.listId())
                 .writeInt(list.offset());
-        writeList(
-                output,
-                list.ranges(),
-                (buffer, range) -> buffer.writeShort(range.origin())
-                        .writeLong(range.start())
-                        .writeLong(range.end()));
+        writeRanges(output, list.ranges());
         writeList(output, list.dots(), ContextCodec::writeDot);
         writeList(output, list.undecidedDots(), ContextCodec::writeDot);
+        PeerMessage.ListContinuation continuation = list.continuation();
+        if (continuation != null) {
+            writeRanges(output.writeLong(continuation.partNumber()), continuation.keptRanges());
+        }
     }
 
-    static PeerMessage.ChangeList readChangeList(ByteBuf input) {
+    static PeerMessage.ChangeList readChangeList(ByteBuf input, boolean hasContinuation) {
         return new PeerMessage.ChangeList(
                 input.readInt(),
                 input.readInt(),
                 input.readLong(),
                 input.readInt(),
-                readList(
-                        input,
-                        buffer -> new PeerMessage.StreamRange(
-                                buffer.readUnsignedShort(), buffer.readLong(), buffer.readLong())),
+                readRanges(input),
                 readList(input, ContextCodec::readDot),
-                readList(input, ContextCodec::readDot));
+                readList(input, ContextCodec::readDot),
+                hasContinuation ? new PeerMessage.ListContinuation(input.readLong(), readRanges(input)) : null);
+    }
+
+    private static void writeRanges(ByteBuf output, List<PeerMessage.StreamRange> ranges) {
+        writeList(
+                output,
+                ranges,
+                (buffer, range) -> buffer.writeShort(range.origin())
+                        .writeLong(range.start())
+                        .writeLong(range.end()));
+    }
+
+    private static List<PeerMessage.StreamRange> readRanges(ByteBuf input) {
+        return readList(
+                input,
+                buffer ->
+                        new PeerMessage.StreamRange(buffer.readUnsignedShort(), buffer.readLong(), buffer.readLong()));
     }
 
     private static void writeSummary(ByteBuf output, SiteSummary summary) {

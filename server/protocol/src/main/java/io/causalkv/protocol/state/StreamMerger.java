@@ -212,9 +212,8 @@ final class StreamMerger {
                 return false;
             }
             OriginStream stream = replica.findStream(target.origin());
-            UnsettledWrite write = stream == null ? null : stream.findWrite(target.position());
-            if (write != null) {
-                replica.getTable().commitWrite(write);
+            if (stream != null) {
+                stream.commitWriteAt(target.position());
             }
             return true;
         });

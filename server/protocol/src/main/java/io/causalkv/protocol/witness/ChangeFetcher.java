@@ -48,7 +48,7 @@ final class ChangeFetcher {
     /** Adopts a whole list. It has an effect only if it starts at or below the replica's watermarks, or the end of an earlier list. */
     void handleList(PeerMessage.ChangeList list) {
         Replica replica = node.state().findReplica(list.shardId(), list.rangeEpoch());
-        if (replica != null && list.offset() == 0 && needsList(replica)) {
+        if (replica != null && list.offset() == 0 && list.continuation() == null && needsList(replica)) {
             MissedChanges missed = replica.getMissedChanges();
             boolean isContiguous = isContiguous(list, replica, missed);
             if (isContiguous && !isContiguous(list, replica, MissedChanges.NONE)) {

@@ -4,12 +4,14 @@ import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.node.LocalNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the lists that {@link ChangeRecorder}s send, and passes them to a replica once their senders are down. */
@@ -22,11 +24,50 @@ final class ChangeListHolder {
 
     private static final class KeptList {
         private final List<Dot> dots = new ArrayList<>();
+        private Map<Integer, ArrayDeque<Dot>> undecidedDotsByOrigin = new TreeMap<>();
         private PeerMessage.ChangeList lastPart;
+        private long partNumber;
         private long heardAtMicros;
 
         KeptList(PeerMessage.ChangeList firstPart) {
             lastPart = firstPart;
+        }
+
+        boolean isContinuedBy(PeerMessage.ChangeList part) {
+            PeerMessage.ListContinuation continuation = part.continuation();
+            return lastPart.listId() == part.listId()
+                    && dots.size() == part.offset()
+                    && (listKeptRanges(part).isEmpty()
+                            || (continuation != null && continuation.partNumber() == partNumber + 1));
+        }
+
+        void addPart(PeerMessage.ChangeList part) {
+            dots.addAll(part.dots());
+            var keptDotsByOrigin = new TreeMap<Integer, ArrayDeque<Dot>>();
+            for (PeerMessage.StreamRange range : listKeptRanges(part)) {
+                ArrayDeque<Dot> keptDots = undecidedDotsByOrigin.getOrDefault(range.origin(), new ArrayDeque<>());
+                while (!keptDots.isEmpty() && keptDots.getFirst().position() <= range.start()) {
+                    keptDots.removeFirst();
+                }
+                keptDotsByOrigin.put(range.origin(), keptDots);
+            }
+            for (Dot dot : part.undecidedDots()) {
+                keptDotsByOrigin
+                        .computeIfAbsent(dot.origin(), _ -> new ArrayDeque<>())
+                        .add(dot);
+            }
+            undecidedDotsByOrigin = keptDotsByOrigin;
+            PeerMessage.ListContinuation continuation = part.continuation();
+            partNumber = continuation == null ? 0 : continuation.partNumber();
+            lastPart = part.withDots(List.of(), List.of());
+        }
+
+        PeerMessage.ChangeList createWholeList() {
+            return lastPart.withDots(
+                    List.copyOf(dots),
+                    undecidedDotsByOrigin.values().stream()
+                            .flatMap(ArrayDeque::stream)
+                            .toList());
         }
     }
 
@@ -49,17 +90,21 @@ final class ChangeListHolder {
         if (!hasRoomFor(list, part)) {
             return;
         }
-        if (part.offset() == 0) {
+        if (part.offset() == 0 && listKeptRanges(part).isEmpty()) {
             list = new KeptList(part);
             listsBySource.put(source, list);
         }
-        if (list != null && list.lastPart.listId() == part.listId() && list.dots.size() == part.offset()) {
-            list.dots.addAll(part.dots());
-            list.lastPart = part.withDots(List.of());
+        if (list != null && list.isContinuedBy(part)) {
+            list.addPart(part);
             list.heardAtMicros = node.getMonotonicMicros();
         } else if (askedSources.add(source)) {
             node.sendMessage(senderId, new PeerMessage.ChangeListRequest(part.shardId(), List.of()));
         }
+    }
+
+    private static List<PeerMessage.StreamRange> listKeptRanges(PeerMessage.ChangeList part) {
+        PeerMessage.ListContinuation continuation = part.continuation();
+        return continuation == null ? List.of() : continuation.keptRanges();
     }
 
     /** Returns whether the whole list that ends with {@code part} fits in place of {@code replaced}. */
@@ -79,7 +124,7 @@ final class ChangeListHolder {
             if (source.shardId == request.shardId()
                     && !request.knownListIds().contains(list.lastPart.listId())
                     && node.getMonotonicMicros() - list.heardAtMicros > node.getTimeoutMicros() / 2) {
-                node.sendMessage(senderId, list.lastPart.withDots(List.copyOf(list.dots)));
+                node.sendMessage(senderId, list.createWholeList());
             }
         });
     }

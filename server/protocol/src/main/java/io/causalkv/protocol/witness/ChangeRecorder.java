@@ -1,6 +1,7 @@
 package io.causalkv.protocol.witness;
 
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.PeerMessage;
@@ -102,7 +103,7 @@ final class ChangeRecorder {
                 return false;
             }
             if (witnessId != NO_WITNESS) {
-                node.sendMessage(witnessId, list.createNextPart());
+                node.sendMessage(witnessId, list.createNextPart(FeatureLevels.hasLevel5(node.getMap())));
             }
             return true;
         }

@@ -48,6 +48,44 @@ class ChangeListBuilderTest {
     }
 
     @Test
+    void repeatsUndecidedWritesOnlyAfterAResetOrBeforeLevel5() {
+        appendWrites(3, 0, _ -> KEY, List.of());
+        extendList();
+        appendWrites(4, 1, _ -> KEY, List.of());
+
+        PeerMessage.ChangeList second = extendList();
+
+        assertThat(second.undecidedDots()).map(Dot::position).containsExactly(4L);
+        assertThat(second.continuation())
+                .isEqualTo(new PeerMessage.ListContinuation(2, List.of(new PeerMessage.StreamRange(ORIGIN, 1, 3))));
+        assertThat(extendList().undecidedDots()).isEmpty();
+        builder.resetSentCount();
+        assertThat(extendList().undecidedDots()).map(Dot::position).containsExactly(2L, 3L, 4L);
+        assertThat(builder.createNextPart(false).undecidedDots()).hasSize(3);
+    }
+
+    @Test
+    void listsAWriteOnceIfADependencyMarkerCommitsItBeforeItsDecision() {
+        appendWrites(2, 0, _ -> KEY, List.of());
+        extendList();
+        Dot target = Dot.forWrite(ORIGIN, 2, KEY);
+        state.applyRecord(new PeerMessage.Append(
+                0,
+                0,
+                replica.listWatermarks().get(2),
+                new Watermarks(2, 5, 5),
+                List.of(new Entry.DependencyMarker(5, target)),
+                List.of()));
+
+        PeerMessage.ChangeList second = extendList();
+        appendWrites(2, 2, _ -> KEY, List.of());
+
+        assertThat(second.dots()).containsExactly(target);
+        assertThat(second.undecidedDots()).map(Dot::position).containsExactly(1L);
+        assertThat(extendList().dots()).map(Dot::position).containsExactly(1L);
+    }
+
+    @Test
     void replacesAFullListByANewOneWithTheLatestDotOfEachKey() {
         long firstListId = extendList().listId();
         appendWrites(OVERFLOW_COUNT, OVERFLOW_COUNT, _ -> KEY, List.of());
@@ -72,7 +110,7 @@ class ChangeListBuilderTest {
 
     private PeerMessage.ChangeList extendList() {
         assertThat(builder.tryExtend()).isTrue();
-        return builder.createNextPart();
+        return builder.createNextPart(true);
     }
 
     private void appendWrites(

@@ -189,7 +189,8 @@ class WitnessTest {
                 list.offset(),
                 ranges,
                 list.dots(),
-                list.undecidedDots());
+                list.undecidedDots(),
+                list.continuation());
     }
 
     private void runOutages(NodeAction action, Runnable duringFirstOutage) {
