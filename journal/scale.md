@@ -185,6 +185,12 @@ traffic when it was slow, which fa1f976 fixed. At 4 million ops/s and c8acfe8, `
 heal to between 2,100 and 3,900, and the run on 105 cores had 6,900. Those were not traced. Overload remains too:
 2.6 to 4 million operations were refused avoidably while the 25 restarted nodes caught up.
 
+## 4,000,000 operations a second with default settings
+
+**The question:** do nodes with default settings, on at most 256 cores, carry `full-rate-outage.yaml` with at most 0.01% avoidable
+refusals? One machine of 32 cores carries a tenth of that rate, so it shows neither the load of the hottest keys on their last replica, nor
+the batches that remain when each node has a hundred client connections. A quarter of the size runs first, and the full size only if that holds.
+
 ## 1,000 machines
 
 900 nodes, 99 generators (one core each) and a collector, at 4ca7090: 120,000 ops/s, 1 million sessions, 2 million keys. The 375
