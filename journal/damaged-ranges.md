@@ -83,6 +83,28 @@ Scripts of the neighboring cases then found two false reports:
 Not built: copying the intact rows of a lost range before the acceptance. The replica that has them serves those above its bound
 meanwhile, and cannot be dropped.
 
+## Two repairs that never ended
+
+`DamagedTableTest` failed once in about 85 runs, and seed 1540 of `TRANSACTIONS` did not converge. The guess that they had one cause was wrong.
+
+**The last row block of a flush** also holds the first index entry, whose key is above all rows. Its loss was reported as every range from its first row on. The test writes in key order,
+so a flush that ended within about 55 rows of the lower damaged key made that range cover the other replica's, which was then lost. An earlier experiment seemed to refute this:
+a flush there has about 12,500 of the 20,000 rows, so its last row can be above the second damaged key. With that key moved to row 19,000, the failure appeared at once, with the same message.
+
+| option | outcome |
+| --- | --- |
+| `block_size_deviation=99`, so that a large index entry starts a block | not built: the index's separator is shortened to one byte, and a small flush is still one block |
+| the same with whole keys in the index | not built: adjacent blocks would share a partition |
+| rows and indexes in separate tables | not built: level 0 would have twice the files, and sorted rows would enter the last level uncompressed |
+| take the keys from the flush's change list | not built: its first block is the damaged one |
+| **the table's properties name its last locator** (`TableLabel`) | chosen. They have their own checksum, and count only if the table has the manifest's id |
+
+The last table of a compaction has no such label. With hashed keys its last block covers only keyspaces that follow all of its rows.
+
+**A transaction's result inside a gap** was the seed's cause. It has the timestamp of its base, so the receiver took it for a write from an old disk, and left its partition until it had settled.
+It could not settle before the gap closed, and the gap needed the receiver to have all rows. A write that the source lists as unsettled too now delays nothing, since both will store it.
+The build that found the seed passes it with this rule. `UnsettledResultRepairTest` needs only a dead member, a reboot and a damaged block.
+
 ## Details: Missing ranges
 
 I2 has one exception. A replica durably records the key ranges in which it may lack settled writes, with a bound on their positions

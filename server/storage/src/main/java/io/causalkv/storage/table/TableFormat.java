@@ -21,6 +21,9 @@ public final class TableFormat {
 
     static final String DICTIONARY_BLOCK = "rocksdb.compression_dict";
 
+    /** The option {@code db_host_id}, which is the only property of a table that RocksDB's Java classes let its writer set. */
+    static final String LABEL_PROPERTY = "rocksdb.creating.host.identity";
+
     public static final int MAX_DICTIONARY_BYTES = 64 << 10;
 
     private TableFormat() {}

@@ -41,10 +41,14 @@ public final class TableSalvage {
     /** The keys from {@code firstKey} to {@code lastKey}, inclusive, of which the table may have lost entries. */
     public record LostKeys(byte[] firstKey, byte[] lastKey) {}
 
+    /** What a salvage has found. {@code label} is the value of {@link TableFormat#LABEL_PROPERTY}, or empty unless the file is the described table. */
+    public record Result(List<LostKeys> lostKeys, String label) {}
+
     private final Description description;
     private final Path remainsFile;
     private final List<BlockSummary> blocks = new ArrayList<>();
     private final List<LostKeys> lostKeys = new ArrayList<>();
+    private String label = "";
 
     private TableSalvage(Description description, Path remainsFile) {
         this.description = description;
@@ -55,7 +59,7 @@ public final class TableSalvage {
      * Writes the salvage of {@code source}, which may be truncated or missing, durably to {@code target}, and appends
      * the bytes that it could not use to {@code remainsFile}.
      */
-    public static List<LostKeys> salvageTable(Path source, Description description, Path target, Path remainsFile)
+    public static Result salvageTable(Path source, Description description, Path target, Path remainsFile)
             throws IOException {
         if (!NativeHashes.areAvailable() || !ZstdBlocks.isAvailable()) {
             throw new IOException(
@@ -76,7 +80,7 @@ public final class TableSalvage {
             salvage.rewriteTail(channel, copy, copiedBytes, tail, sourceId);
             channel.force(true);
         }
-        return salvage.lostKeys;
+        return new Result(salvage.lostKeys, salvage.label);
     }
 
     /**
@@ -112,6 +116,7 @@ public final class TableSalvage {
             collectBlocks(file.asSlice(0, copiedBytes), tail, dictionary);
         }
         if (sourceId != null && sourceId.equals(description.id())) {
+            label = tail.getLabel();
             writeTail(channel, file, tail);
             return;
         }

@@ -3,6 +3,7 @@ package io.causalkv.storage.table;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -22,6 +23,7 @@ final class TableTail {
     private final NavigableSet<Long> blockPositions = new TreeSet<>();
     private final Map<Long, byte[]> indexKeysByEnd = new HashMap<>();
     private final @Nullable TableId id;
+    private final String label;
     private final boolean indexHasUserKeys;
     private final @Nullable BlockHandle rangeDeletions;
     private final byte[] dictionary;
@@ -46,6 +48,8 @@ final class TableTail {
                 propertiesEntry != null ? propertiesEntry.readHandle() : findHandleByEnd(metaindexHandle.position());
         Map<String, Block> properties = readNamedEntries(propertiesHandle);
         id = TableId.computeId(properties);
+        Block labelValue = properties.get(TableFormat.LABEL_PROPERTY);
+        label = labelValue == null ? "" : new String(labelValue.copyBytes(), StandardCharsets.ISO_8859_1);
         indexHasUserKeys = readNumber(properties, "rocksdb.index.key.is.user.key", 0) == 1;
         dataBytes = readNumber(properties, "rocksdb.data.size", dataBytes);
         rangeDeletionCount = readNumber(properties, "rocksdb.num.range-deletions", rangeDeletionCount);
@@ -90,6 +94,11 @@ final class TableTail {
     @Nullable
     TableId getId() {
         return id;
+    }
+
+    /** Returns the value of {@link TableFormat#LABEL_PROPERTY}, or an empty string. */
+    String getLabel() {
+        return label;
     }
 
     /**
