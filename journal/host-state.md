@@ -55,6 +55,22 @@ Only the site's session relies on this evidence. `ClonedContainerTest` has the e
 The clone cannot refuse in its place: its files and inputs are those of a volume that has moved, whose reads P3 requires.
 A lease would be exact: trust the stamp for W after its write, and let every other start wait for W. It was not built, since each reboot in an outage would refuse reads for W, and a container that is down for longer would be refused as before.
 
+## Why three cases of the fault model have no fix
+
+Each needs a copy of a machine that nobody has declared, and `node --restored` closes each. The verdicts are reasoned; the tests named here show only that the states are equal.
+
+| case | the execution with the same inputs, whose answer P3 requires | what else was considered |
+| --- | --- | --- |
+| the clone of a container | For the original: a restart beside failed nodes (`ClonedContainerTest.keepsTheSiteContextIfNoCloneHasRun`). For the clone: a volume that has moved | The lease above refuses each rebooted site for W. Release 0.3.0 refused this read only because it refused the required one too |
+| a snapshot of memory that is under 1 s old | A pause of that length, as a garbage collection causes. Where no other node runs, a pause of any length (`UndetectedImageTest.servesTheSameLimitsAfterAPauseWithoutAHandoff`) | A round trip before each heartbeat would expose it to running peers, but delay all visibility by that round trip. This half is a trade, not an impossibility |
+| a token from a lost period whose skipped range was evicted | Any idle session whose token is older than the oldest range that the table still has | See below |
+
+The table of skipped ranges travels with the frontier, so it must be bounded. Once it has forgotten a range, a token from inside that range looks like every other old token.
+
+- **Refuse all tokens below the oldest range.** Two groups that reboot add a range for each of their replicas that shares a shard with another, which at 1,008 nodes should fill the table. Every idle session would then get `DATA_LOST` for good, with nothing lost.
+- **Merge the oldest ranges into their hull.** The same, for all tokens between them.
+- **Keep each shard's ranges at its replicas only.** Any other node would compact the token's evidence away before it reaches them.
+
 ## `node --restored`
 
 It writes a counter that no log reaches, before the node starts. So the declaration survives a failed start, and the rest is the existing rollback.
