@@ -36,7 +36,7 @@ passed it while a restart gap kept the second unsettled. The next replica had st
 Only a newer version now supersedes an entry. The oracle asks for a write only at its last entry's position, so it needs that failover to see this.
 
 After that fix, 500 more seeds had no gap, one refused transaction, and one false `LOST_WRITE` (`DEAD_NODES` seed 40998). There, a node was paused and replaced, and logged a write from before its pause
-when it resumed. `PurgeChecker` does not skip nodes that have left the shard; the seed passes if it does. The checker is unchanged.
+when it resumed. `PurgeChecker` now checks the write of a node that has left the shard when a member logs it.
 
 | bug that was put in, to test the oracle | failures in 100 seeds |
 | --- | --- |

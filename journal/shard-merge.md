@@ -93,4 +93,4 @@ The second condition, a position that the source has settled, was the wrong gues
 A missing row now proves a delete only up to the revision `purgeHorizon + maxVersionAge`, which every replica had settled. Comparing the revision with the horizon itself would let an old disk keep a result whose concurrent delete was purged.
 By reading, that remains possible if the delete was unacknowledged and over 30 s older than the result, and the horizon stopped within seconds of passing it.
 
-`DISK_LOSSES` 650001048 fails in the oracle, which accepts a merge's tombstone only after a purged delete. That put had expired 1.2 s below the purge horizon, so no write is lost.
+`DISK_LOSSES` 650001048 failed in the oracle, which accepted a merge's tombstone only after a purged delete. That put had expired 1.2 s below the purge horizon, so no write was lost. The oracle now also accepts it after the purge of an expired put.
