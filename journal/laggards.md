@@ -82,7 +82,32 @@ A slow log slowed all periodic work: a tick took two batches and a status three 
 That caused the 70 avoidable refusals of one run of `bin/bench-routine-failures`, 7 s after the first heal. A slow node now also sends a status with each batch.
 In `LaggardTest`, a write that starts 0.7 s after the reboot takes 2.8 to 4.1 s; before, two of six were refused.
 The next two runs of the benchmark had 0 and 35 avoidable refusals. The 35 were writes that the rebooted peer refused 3.4 s after its start, while the laggard was still logging its catch-up from that peer.
-Not tried: keeping that refusal imminent until the laggard's first acknowledgment.
+
+## A laggard and a rebooted peer
+
+A scripted run measured how long after the reboot of its only peer a laggard commits a write. It used four phases of the laggard's batches, and the client's timeout of 5 s.
+
+| change, cumulative | disk of 900 ms | disk of 1,300 ms |
+| --- | --- | --- |
+| none | 4.5 to over 5 s | 6.7 s, and most writes are refused at once |
+| a follower that has been in contact for under 10 s counts as late however far behind it is, so the client retries (`LateFollowers`) | 3.6 to over 5 s | 6.0 to 6.7 s |
+| the laggard logs a write while that follower still catches up, and sends a heartbeat with every batch | 2.1 to 3.6 s | 2.5 to 6.7 s |
+| it does so only from 1 s after the follower's first status | 2.7 to 3.2 s | 3.9 to 4.8 s |
+
+The third row compared the write with the fence in the follower's status. A node's first status can precede the promises that it repeats after a start. The write then lay below them,
+and blocked all acknowledgments until it was aborted. That caused the 5 avoidable refusals of one run on node processes.
+
+Two further causes showed in seeds 0 to 1,749 of `SLOW_NODES`:
+
+| change, cumulative | failed seeds |
+| --- | --- |
+| the first three rows above | 15 |
+| aggregators cap an origin whose stream alone all other replicas of a shard lack, as the origin may not hear that it is slow (`ShardBounds`); a fenced node opens no gap while an unanswered member's stream is under 3 s old | 17 |
+| it opens none while any member's stream is 1 to 4 s old, for up to 10 s | 12 |
+
+A rebooted node took a laggard for a failed member, and ended the fenced part of its gap with that stream. The stream advanced while the gap spread, so a frontier passed that end and marked the disk as old.
+Waiting only for the laggard's answer fixed four such seeds and broke seven: the gap then opened later, and all sessions waited for the laggard's stream to reach its fenced part.
+With the longer wait the laggard passes the barrier, and no such gap opens.
 
 ## Wrong guesses
 

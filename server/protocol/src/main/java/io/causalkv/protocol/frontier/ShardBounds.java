@@ -74,7 +74,9 @@ final class ShardBounds {
             if (member.isServing() && reportingNodes.contains(member.nodeId())) {
                 ReplicaLag lag = lags.get(new ReplicaId(member.nodeId(), shard.id()));
                 if (lag == null) {
-                    return NodeSet.EMPTY;
+                    return isLackedByMajority(member.nodeId(), shard, reportingNodes, lags)
+                            ? NodeSet.of(member.nodeId())
+                            : NodeSet.EMPTY;
                 }
                 if (!lag.isPassed()
                         && (best == null
@@ -84,6 +86,25 @@ final class ShardBounds {
             }
         }
         return best;
+    }
+
+    /**
+     * Returns whether all other replicas that bound the frontier, and at least two, lack the stream of {@code origin} and no other. Its
+     * uplink is then slow, and a frontier that followed its replica would pass the healthy ones.
+     */
+    private static boolean isLackedByMajority(
+            int origin, Shard shard, NodeSet reportingNodes, Map<ReplicaId, ReplicaLag> lags) {
+        int lackingCount = 0;
+        for (Member member : shard.members()) {
+            if (member.nodeId() != origin && member.isServing() && reportingNodes.contains(member.nodeId())) {
+                ReplicaLag lag = lags.get(new ReplicaId(member.nodeId(), shard.id()));
+                if (lag == null || (!lag.isPassed() && !lag.origins().equals(NodeSet.of(origin)))) {
+                    return false;
+                }
+                lackingCount += lag.isPassed() ? 0 : 1;
+            }
+        }
+        return lackingCount > 1;
     }
 
     private static long countCommon(NodeSet left, NodeSet right) {

@@ -4,6 +4,8 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.client.engine.Callback;
+import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
@@ -13,6 +15,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.host.LinkRate;
+import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.scenario.Fault.BandwidthLimit;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
@@ -20,6 +23,7 @@ import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Fault.SlowDisk;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.ScriptedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
@@ -80,10 +84,17 @@ final class LaggardTest {
     }
 
     /** Only half of the peers of node 1 are affected, but they are all other replicas of shard 0. */
-    @Test
-    void keepsTheFrontierWithTheMajorityOfAShard() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsTheFrontierWithTheMajorityOfAShard(boolean canDetectDelay) {
         cluster.openSession(1).putValue(UNCHANGED_KEY);
         cluster.runFor(3 * SECOND);
+        if (!canDetectDelay) {
+            for (Class<?> type : List.of(PeerMessage.Status.class, PeerMessage.RouteEnvelope.class)) {
+                cluster.injectFault(
+                        LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH).restrictToType(type), 10 * SECOND, 1);
+            }
+        }
         for (Class<?> type : List.of(PeerMessage.Append.class, PeerMessage.TransferChunk.class)) {
             cluster.injectFault(
                     LinkAction.holdMessages(Scope.ofNodes(0, 2), Direction.OUTBOUND)
@@ -184,6 +195,59 @@ final class LaggardTest {
         Version version = session.putValue(KEY);
 
         assertThat(session.getValue(KEY).version()).isEqualTo(version);
+    }
+
+    /** The two replicas lack parts of each other's streams, and each step of the laggard's catch-up takes two log batches. */
+    @ParameterizedTest
+    @CsvSource({"true,900,450,0", "true,900,1350,0", "true,1300,450,0", "false,1300,0,1400", "false,1300,1350,1400"})
+    void commitsWritesWhileALaggardAndItsOnlyPeerCatchUp(
+            boolean isReboot, int latencyMillis, int offsetMillis, int firstWriteMillis) {
+        cluster.injectFault(NodeAction.POWER_LOSS, FAULT_MICROS, 2);
+        cluster.startWorkload(ScriptedCluster.getKeys(0), 20);
+        makeLaggards(latencyMillis, 0);
+        long outageMicros = 20 * SECOND + offsetMillis * MILLISECOND;
+        cluster.injectFault(
+                isReboot ? NodeAction.POWER_LOSS : LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH),
+                outageMicros,
+                1);
+        var client = new SimulatedClient(
+                cluster.getCluster(), ScriptedCluster.MAP.getSites().get(3), EngineConfig.DEFAULT);
+        cluster.runFor(outageMicros + firstWriteMillis * MILLISECOND);
+        var versions = new ArrayList<Version>();
+        Callback<Version> callback =
+                Callback.of(versions::add, failure -> assertThat(failure).isNull());
+
+        runSamples(5 * SECOND, () -> cluster.openSession(client).checked.putValue(KEY, 0, callback));
+
+        cluster.runUntil(() -> versions.size() == 5 * SECOND / SAMPLE_INTERVAL_MICROS, 5 * SECOND);
+    }
+
+    /** The laggard's stream bounds the fence of node 1, and advances by a whole batch while a gap of node 1 would spread. */
+    @ParameterizedTest
+    @ValueSource(ints = {600, 900, 1300})
+    void servesReadsAfterAFencedNodeRebootsBesideALaggard(int latencyMillis) {
+        cluster.openSession(1).putValue(UNCHANGED_KEY);
+        makeLaggards(latencyMillis, 0);
+
+        for (int index = 0; index < 8; index++) {
+            long outageMicros = 6 * SECOND + index * 170 * MILLISECOND;
+            cluster.injectFault(NodeAction.POWER_LOSS, outageMicros, 1);
+            cluster.runFor(outageMicros);
+            runSamples(8 * SECOND, () -> assertServesFrontier(2));
+        }
+    }
+
+    @Test
+    void failsWritesAtOnceBesideAFollowerThatStaysBehind() {
+        cluster.injectFault(NodeAction.POWER_LOSS, FAULT_MICROS, 2);
+        cluster.injectFault(NodeAction.POWER_LOSS, 5 * SECOND, 0);
+        cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND), FAULT_MICROS, 0);
+        cluster.runFor(16 * SECOND);
+
+        assertThat(cluster.sendRequest(1, cluster.createPut(KEY)))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        refusal -> assertThat(refusal.canWait()).isFalse());
     }
 
     @ParameterizedTest
