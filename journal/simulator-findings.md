@@ -332,7 +332,7 @@ Availability and visibility are judged in every scenario. Outside the outage sce
 the promises cover the active faults (`PromiseScope`), and until a second after the transition that follows the heal. The 3 s scale with the failure timeout.
 A member that a topology change has activated counts for writes from the start position of its stream, about a second later.
 
-A transaction must succeed while at most one member of its shard is down. `transaction.refusals` counts the exceptions: a changed shard, an unfinished import or register copy, lowered limits, an image's lost period, survivors that all lag the frontier, and a half-open connection.
+A transaction must succeed while at most one member of its shard is down. `transaction.refusals` counts the exceptions: a changed shard, an unfinished import or register copy, lowered limits, an image's lost period, and survivors that all lag the frontier.
 
 Seven causes of read refusals are counted, next to `outage.judged_operations`, and do not fail a seed. Only this classification reads tokens.
 

@@ -21,8 +21,9 @@ which kept a forced removal waiting for `accept-loss`.
 Members that disagreed on the preferred leader deposed each other, which left transactions indeterminate with no fault (`TRANSACTIONS` 7 and 741). A working leader now has
 precedence, and hands over once it has drained. Letting the old leader find its decision in the stream was rejected: that result may have missed an acknowledged put.
 
-A half-open idle connection makes a transaction without a receipt indeterminate (1 of 3,000 seeds). Both remedies were rejected on paper: a ping first adds a round trip to most
-transactions of a large cluster, and keeping every link fresh costs up to 30 pings for each.
+A half-open idle connection made a transaction without a receipt indeterminate (1 of 3,000 seeds), and so did an idle client's outdated live set. Two remedies were rejected on paper: a ping before each adds a round trip to most
+transactions of a large cluster, and keeping every link fresh costs up to 30 pings for each. The client pings first only if the node has left or joined the live set since its last reply, or that set has been over 1.75 s old since then.
+A client with an operation every second pays nothing (`IdleConnectionTest`); a quieter one pays one round trip. A connection that breaks while its node stays live is still not noticed.
 
 ## Removed rules
 

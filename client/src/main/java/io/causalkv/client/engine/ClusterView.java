@@ -36,6 +36,7 @@ final class ClusterView {
     private @Nullable NodeSet liveNodes;
     private boolean expired;
     private long reportMicros = LONG_AGO;
+    private long staleUntilMicros = LONG_AGO;
     private long lastReturnMicros = LONG_AGO;
 
     /** The map epoch in the latest report of an available node, and when that report was requested. */
@@ -83,6 +84,16 @@ final class ClusterView {
     /** Returns for how long the node has been outside the live set, or 0 if it is in it. */
     long getDownMicros(int nodeId, long nowMicros) {
         return isLive(nodeId) ? 0 : nowMicros - changeMicrosByNode.getOrDefault(nodeId, LONG_AGO);
+    }
+
+    /** Returns whether the live set is too old to show a failure. */
+    boolean isStale(long nowMicros) {
+        return getAgeMicros(nowMicros) > EXPIRY_MICROS;
+    }
+
+    /** Returns whether the node has left or joined the live set after {@code timeMicros}, or may have while the set was stale. */
+    boolean mayHaveRestartedSince(int nodeId, long timeMicros) {
+        return Math.max(staleUntilMicros, changeMicrosByNode.getOrDefault(nodeId, LONG_AGO)) > timeMicros;
     }
 
     /** Records that a node which was down or outside the live set answers again. */
@@ -147,6 +158,7 @@ final class ClusterView {
         }
         liveNodes = reported;
         expired = false;
+        staleUntilMicros = isStale(nowMicros) ? nowMicros : staleUntilMicros;
         reportMicros = nowMicros;
         confirmedMicros = nowMicros;
     }

@@ -26,6 +26,9 @@ final class NodeLink {
     /** The silence at which the connection is closed. */
     private static final long CONNECTION_TIMEOUT_MICROS = 2_000_000;
 
+    /** For this long after a reply, the connection counts as working whatever the live set says. */
+    private static final long RECENT_REPLY_MICROS = 1_000_000;
+
     private static final long HANDSHAKE_MICROS = 30_000;
     private static final long IDLE_TIMEOUT_MICROS = 120_000_000;
 
@@ -129,6 +132,15 @@ final class NodeLink {
     /** Returns false if the last connection failed, or the current one has been silent for long. */
     boolean isUsable() {
         return failure == null && silence.getSilenceMicros() < UNRESPONSIVE_MICROS;
+    }
+
+    /** Returns whether the node may be down or the connection half-open, although no request has shown it. */
+    boolean mayHaveFailedUnnoticed(long nowMicros) {
+        return nowMicros - lastReplyMicros > RECENT_REPLY_MICROS
+                && (dispatcher.view.isStale(nowMicros)
+                        || (ready
+                                && (!dispatcher.view.isLive(node.id())
+                                        || dispatcher.view.mayHaveRestartedSince(node.id(), lastReplyMicros))));
     }
 
     long getSilenceMicros() {

@@ -56,6 +56,10 @@ final class Router {
             link.refreshState(nowMicros);
             operation.lastFailure = new Failure(ErrorCode.RECOVERING, "no node has reported the cluster's time");
             operation.setTimer(nowMicros + 1);
+        } else if (!operation.isIdempotent() && link.mayHaveFailedUnnoticed(nowMicros)) {
+            // An attempt without a reply could not be repeated, so the node must answer a ping first.
+            link.refreshState(nowMicros);
+            operation.setTimer(nowMicros + 1);
         } else if (!link.isAvailable() && operation.isAwaitingResponsiveNode()) {
             // A node that is catching up would refuse the hedge.
             operation.setTimer(nowMicros + 2 * Operation.RECHECK_MICROS);

@@ -44,8 +44,6 @@ final class ClientConnection implements Connection {
             requests.sendAction(this::acceptConnection);
         } else if (original instanceof Request.Write write) {
             cluster.notifyObservers(observer -> splitItems(write).forEach(observer::handleWriteSent));
-        } else if (original instanceof Request.Transact transact && isBroken()) {
-            cluster.notifyObservers(observer -> observer.handleTransactionOnBrokenConnection(transact));
         }
         Request filtered = cluster.getFilter()
                 .filterRequest(
@@ -76,12 +74,6 @@ final class ClientConnection implements Connection {
                         scan.id(), scan.range(), scan.limit(), scan.context(), true, scan.stable(), scan.snapshotId());
             default -> request;
         };
-    }
-
-    private boolean isBroken() {
-        return requests.broken
-                || replies.broken
-                || (acceptingProcess != null && !acceptingProcess.equals(node.findProcess()));
     }
 
     private void acceptConnection() {

@@ -6,7 +6,6 @@ import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.transaction.Transaction;
-import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.node.GroupQuorum;
@@ -15,7 +14,6 @@ import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +28,6 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
     private final long transitionMicros;
 
     private final Map<Integer, Long> changedAtMicrosByShardId = new HashMap<>();
-    private final IdentityHashMap<Transaction, Long> brokenSendMicrosByTransaction = new IdentityHashMap<>();
     private final Set<SimulatedNode> nodesWithReplacedDisk = new HashSet<>();
 
     public TransactionRefusals(SimulatedCluster cluster, WriteLedger ledger, FaultHistory faults) {
@@ -52,14 +49,6 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
     @Override
     public void handleDiskReplaced(SimulatedNode node) {
         nodesWithReplacedDisk.add(node);
-    }
-
-    @Override
-    public void handleTransactionOnBrokenConnection(Request.Transact request) {
-        if (request.transaction().receipt() == null && !request.transaction().isReadOnly()) {
-            brokenSendMicrosByTransaction.put(
-                    request.transaction(), cluster.getEnvironment().getNowMicros());
-        }
     }
 
     @Override
@@ -96,11 +85,6 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
         }
         if (restarts.isDueToLostPeriod(List.of(key), failure)) {
             return "lost_period";
-        }
-        // Without a receipt, the client must not send it again (C9).
-        if (failure.code() == ErrorCode.UNREACHABLE
-                && brokenSendMicrosByTransaction.getOrDefault(transaction, -1L) >= startMicros) {
-            return "half_open_connection";
         }
         if (failure.message().contains("could overwrite the transaction")) {
             return "unfinished_import";

@@ -92,7 +92,10 @@ final class LaggardTest {
         if (!canDetectDelay) {
             for (Class<?> type : List.of(PeerMessage.Status.class, PeerMessage.RouteEnvelope.class)) {
                 cluster.injectFault(
-                        LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH).restrictToType(type), 10 * SECOND, 1);
+                        LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH)
+                                .restrictToType(type),
+                        10 * SECOND,
+                        1);
             }
         }
         for (Class<?> type : List.of(PeerMessage.Append.class, PeerMessage.TransferChunk.class)) {
@@ -230,7 +233,7 @@ final class LaggardTest {
         makeLaggards(latencyMillis, 0);
 
         for (int index = 0; index < 8; index++) {
-            long outageMicros = 6 * SECOND + index * 170 * MILLISECOND;
+            long outageMicros = 6 * SECOND + 170 * MILLISECOND * index;
             cluster.injectFault(NodeAction.POWER_LOSS, outageMicros, 1);
             cluster.runFor(outageMicros);
             runSamples(8 * SECOND, () -> assertServesFrontier(2));
