@@ -40,6 +40,9 @@ Acknowledged replies at first raised the contact time after a half-close too. A 
 | no proof after a half-close | Rejected on paper: a pipeline from netcat would fail after 5 s, and wholly after a pause |
 | **replies keep the pipeline running, but the contact time stops 100 ms before its last byte arrived, or at a later proof** | Chosen. Each write reads its key, and is refused if another connection has changed it. Versions trail the replies by at most 5 s, lest they expire |
 
+A write that started over 5 s after the half-close then relied on its read, and won over a later write across a partition (`LateWriteTest`). It now reads under a frontier that is past its version and caps no replica of its key.
+Without one it reads through a transaction, and is refused if that fails.
+
 ## Results of transactions
 
 A result keeps the timestamp of its base, so a backdated write still exceeds it. An abandoned `MULTI` that waited at a paused node replaced a later, acknowledged `INCR`: its first replies made the closed
@@ -62,7 +65,6 @@ Without a quorum for transactions, a client that may still wait writes unchecked
 ## What remains
 
 - One client sends 1 MB, half-closes and writes elsewhere. Another writes elsewhere first, and then sends the end of the same pipeline, which must win. Behind a full window, the node receives the same segments at the same times.
-- By reading, a write that starts over 5 s after a half-close relies on its read, and so wins over a later write that its replica does not show yet, as across a partition.
 - A command that a proxy [delivers late](bugs/delayed_write_overwrites_later_write.md) is a new command.
 - The proofs assume Linux's defaults: a receive window of at least 32 KiB, a send buffer of at most 5 MiB, and a client within a round trip of 250 ms.
 - The half-closed write of a client that is still there is refused if another connection wrote the key in the preceding 20 ms, since the kernel's receive time is no more exact.
@@ -73,7 +75,7 @@ A failed write is *rejected* (it never appears) or *indeterminate* (it may appea
 retries reuse the write's version, so they cannot overwrite a later write. A new `put` by the application is a new
 write, and wins over the session's failed ones. A Redis command that got no reply [may take effect later](../docs/redis.md), as in Redis.
 A node sees a half-close only after all data before it. While a large pipeline still waits in the kernel of a client that accepts replies, it therefore
-counts as open, and can win over that client's write on another connection. So can a command that starts over 5 s after the half-close, if its replica does not show that write yet.
+counts as open, and can win over that client's write on another connection.
 
 ## Details: Write
 

@@ -10,7 +10,7 @@ final class ContactWaiter {
     /** Allows for the start of the read-ahead, and for reading the socket to its end. */
     private static final int MAX_POLL_COUNT = 75;
 
-    private static final Failure UNORDERED = new Failure(
+    static final Failure UNORDERED = new Failure(
             ErrorCode.TIMEOUT,
             "not written, because the client may have left and written the key again: it has closed its side of the"
                     + " connection, or its pipeline exceeds the node's buffers");

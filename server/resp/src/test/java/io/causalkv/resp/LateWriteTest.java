@@ -17,11 +17,12 @@ import org.junit.jupiter.api.Test;
 class LateWriteTest {
     private static final String TOPOLOGY = """
             name: test
-            sites: {a: {region: r}, b: {region: r}, c: {region: r}}
-            default_keyspace: {replicas: 3}
+            sites: {a: {region: r}, b: {region: r}, c: {region: r}, d: {region: r}}
+            default_keyspace: {replicas: 4}
             round_trip_ms:
-              a: {b: 40, c: 40}
-              b: {c: 10}
+              a: {b: 40, c: 50, d: 50}
+              b: {c: 44, d: 44}
+              c: {d: 10}
             """;
 
     private static LocalCluster cluster;
@@ -101,6 +102,29 @@ class LateWriteTest {
         Thread.sleep(5000);
 
         assertThat(TestClusters.runUntilSuccess(otherPort, "INCRBY isolated 0")).isEqualTo(":7");
+    }
+
+    /** The last write starts over 5 s after the later one, so its version is higher, and no replica on its side has that one. */
+    @Test
+    void refusesTheEndOfALongHalfClosedPipelineWhileALaterWriteMayBeHidden() throws Exception {
+        int farPort = TestClusters.getPort(cluster, "c");
+        TestClusters.runUntilSuccess(port, "SET order initial");
+        List<Fault> partition = List.of(
+                Fault.of(FaultAction.PARTITION, "site:a", "site:c", "site:d"),
+                Fault.of(FaultAction.PARTITION, "site:b", "site:c", "site:d"));
+        cluster.injectFaults(partition);
+        TestClusters.runUntilSuccess(farPort, "SESSION RESET", "SET far 1");
+        try (var client = new RawClient(port)) {
+            client.sendText("SESSION RESET\r\n" + "SET near 1\r\n".repeat(170) + "SET order abandoned\r\n");
+            client.shutdownOutput();
+            Thread.sleep(200);
+            TestClusters.runUntilSuccess(farPort, "SESSION RESET", "SET order current");
+            client.readToEnd();
+        }
+        cluster.healFaults(partition);
+
+        assertThat(TestClusters.runUntilSuccess(port, "SET order unused NX GET"))
+                .isEqualTo("current");
     }
 
     private static String runSet(RawClient client, String options, String key) throws IOException {
