@@ -55,7 +55,7 @@ Only the site's session relies on this evidence. `ClonedContainerTest` has the e
 The clone cannot refuse in its place: its files and inputs are those of a volume that has moved, whose reads P3 requires.
 A lease would be exact: trust the stamp for W after its write, and let every other start wait for W. It was not built, since each reboot in an outage would refuse reads for W, and a container that is down for longer would be refused as before.
 
-## Why three cases of the fault model have no fix
+## Why three cases of the fault model are not fixed
 
 Each needs a copy of a machine that nobody has declared, and `node --restored` closes each. The verdicts are reasoned; the tests named here show only that the states are equal.
 
@@ -70,6 +70,8 @@ The table of skipped ranges travels with the frontier, so it must be bounded. On
 - **Refuse all tokens below the oldest range.** Two groups that reboot add a range for each of their replicas that shares a shard with another, which at 1,008 nodes should fill the table. Every idle session would then get `DATA_LOST` for good, with nothing lost.
 - **Merge the oldest ranges into their hull.** The same, for all tokens between them.
 - **Keep each shard's ranges at its replicas only.** Any other node would compact the token's evidence away before it reaches them.
+- **Both together: a hull that only blocks the compaction of a token, and exact ranges on the replicas' disks.** An independent review proposed this, and it may work. It was not built: it changes the
+  frontier and the log for an execution that needs two destroyed copies and then 256 ranges.
 
 ## `node --restored`
 
