@@ -22,7 +22,9 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.ReplicaStatus;
+import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.TransactionCluster;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,39 @@ class ResultVersionTest {
 
         cluster.assertValueEverywhere(KEY, null);
         cluster.runUntil(() -> cluster.nodes.getNode(1).findRow(KEY) == null, PURGE_MICROS);
+    }
+
+    /** An import stops the purge horizon between the delete and the result, which is more than the maximum version age later. */
+    @Test
+    void keepsADeleteAgainstAnOldDiskWithAMuchLaterResult() {
+        cluster.sendWrite(0, cluster.createWrite(KEY, "5"));
+        cluster.runFor(SECOND);
+        cluster.injectFault(Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.OUTBOUND), SECOND, 2);
+        Request.Write delete = cluster.createWrite(KEY, null);
+        cluster.startRequest(2, delete);
+        cluster.runFor(20 * MILLISECOND);
+        cluster.injectFault(NodeAction.KILL, 15 * SECOND, 2);
+        cluster.runFor(10 * SECOND);
+        assertThat(cluster.runTransaction(0, INCREMENT).getLastResult().number()).isEqualTo(6);
+        cluster.runFor(3 * SECOND);
+        cluster.injectFault(NodeAction.COPY_DISK, MILLISECOND, 1);
+        long heldTimestamp = delete.version().timestamp() + 5 * SECOND;
+        cluster.nodes
+                .getNode(0)
+                .runAction(protocol -> protocol.getPurgeHolds()
+                        .mergeHold(PurgeHold.createActive("catalog", "", heldTimestamp, heldTimestamp, 1)));
+        cluster.runFor(PURGE_MICROS);
+        cluster.assertValueEverywhere(KEY, null);
+
+        // The source must be node 2. The others have resubmitted the delete, at a position above the horizon.
+        cluster.injectFault(
+                Fault.LinkAction.dropMessages(Scope.ofNodes(0), Fault.Direction.BOTH), 20 * SECOND, 1);
+        cluster.dropMessages(20 * SECOND, 0, PeerMessage.RangeRequest.class);
+        cluster.injectFault(NodeAction.OLD_DISK, SECOND, 1);
+        cluster.runFor(2 * SECOND);
+        cluster.runUntil(() -> findStatus(1).isWholeCopy(), 15 * SECOND);
+
+        cluster.assertValueEverywhere(KEY, null);
     }
 
     @ParameterizedTest
