@@ -332,7 +332,7 @@ Not checked on node processes here: backups with two replicas of a shard down, S
 | change | verdict |
 | --- | --- |
 | `TransactionRefusals`: a half-open connection | too wide: it matched the key, and so other requests. Narrowed in 820487dc |
-| the same: all survivors behind the frontier | too wide: any error code. Narrowed in 820487dc. It is still weaker than before, and does not count the faults |
+| the same: all survivors behind the frontier | too wide: any error code. Narrowed in 820487dc, and then removed, since it was still weaker than before. Such a refusal fails its seed again |
 | the same: `WRITE_ABORTED` for full buffers, and the lost period of an image; `UnverifiedRestarts` | weaker, for a true reason. Both need lowered limits or a restored image |
 | `TransactionChecker`: no version floor from an indeterminate write | weaker, as the guarantees are. The page of errors promised more, and was corrected |
 | `CutChecker` omits keys with an accepted loss | true reason, but it omits the whole key |

@@ -7,7 +7,6 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.protocol.host.ProtocolConfig;
-import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.simulator.host.ClusterObserver;
 import io.causalkv.simulator.host.SimulatedCluster;
@@ -95,11 +94,6 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
                         || cluster.getConfig().maxPendingReads() < ProtocolConfig.DEFAULT.maxPendingReads())) {
             return "lowered_limits";
         }
-        if (failure.code() == ErrorCode.REPLICA_BEHIND
-                && !downNodes.isEmpty()
-                && haveSurvivorsMissedStream(key, downNodes.getFirst().getId())) {
-            return "survivors_behind_frontier";
-        }
         // A member that may have forgotten its votes is down until all others have answered it.
         return !downNodes.isEmpty()
                         && classifier.getHealthyReplicas(key).stream()
@@ -109,15 +103,5 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
                                                         < transitionMicros))
                 ? "register_not_copied"
                 : null;
-    }
-
-    /** The newest versions may then depend on a part of that stream which no survivor has. A get would return older ones. */
-    private boolean haveSurvivorsMissedStream(Key key, int origin) {
-        return classifier.getHealthyReplicas(key).stream().allMatch(node -> {
-            Watermarks watermarks = ReplicaContents.findWatermarks(node, origin, key);
-            return watermarks != null
-                    && watermarks.decidedThrough() + transitionMicros
-                            < node.getProtocol().getDiagnostics().frontier().getLimit(origin);
-        });
     }
 }
