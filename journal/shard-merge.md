@@ -91,6 +91,23 @@ About 1% of the seeds of the disk scenarios lost an acknowledged result. It keep
 The second condition, a position that the source has settled, was the wrong guess: the streams of a lost shard pass writes that no member has, and so do those of a replica with deferred rows, which showed the same loss in a repair.
 
 A missing row now proves a delete only up to the revision `purgeHorizon + maxVersionAge`, which every replica had settled. Comparing the revision with the horizon itself would let an old disk keep a result whose concurrent delete was purged.
-By reading, that remains possible if the delete was unacknowledged and over 30 s older than the result, and the horizon stopped within seconds of passing it.
+
+That remained possible if the result was more than the maximum version age later than the delete, which its origin had logged and not sent, and the horizon stopped between the two.
+The hold of an import stops it anywhere, and `ResultVersionTest.keepsADeleteAgainstAnOldDiskWithAMuchLaterResult` then read the deleted value at the node with the old disk.
+The first two scripts did not: an isolated origin aborts its delete, and after a crash its peers resubmit the delete at a later position, so only the origin purges it.
+
+| Option | Why not, or why |
+| --- | --- |
+| Store the highest revision beside the horizon (on paper) | Exact, but changes a log record, the status, offers and transfers |
+| Advance the horizon only from samples with a small lag (on paper) | A hold still stops it at any position |
+| Purge once `purgeHorizon + maxVersionAge` has reached the time at which all replicas had decided the tombstone (on paper) | No delay, but a removed node's proof, a remount and the check for outdated sources compare with the horizon itself |
+| **Purge once the horizon itself has reached that time** (`ResubmissionBarrier.advancePurgeLimit`) | Chosen. No format changes, and a purged tombstone supersedes only versions whose write time is below the horizon |
+
+By reading, a purge is later by the lag of the streams and one sampling interval of 1 s. The samples are in memory, so after a restart a node purges nothing for the maximum version age, or until a hold ends.
 
 `DISK_LOSSES` 650001048 failed in the oracle, which accepted a merge's tombstone only after a purged delete. That put had expired 1.2 s below the purge horizon, so no write was lost. The oracle now also accepts it after the purge of an expired put.
+
+## A source that has just started
+
+A removed node reports that it has all its acknowledged writes only once it has the map that removes it. A merge that ran earlier counted it as unread, and so refused all older sessions for good.
+The merge now waits for that map, and fails after a minute. Going on after the timeout would turn a network fault into an accepted loss. A salvaged volume receives no map, says so in its state, and is not awaited.

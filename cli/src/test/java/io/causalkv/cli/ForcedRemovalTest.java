@@ -114,9 +114,6 @@ class ForcedRemovalTest {
                 cluster.startNode(returning.id());
                 waitUntilRunning(returning);
             }
-            // A source counts as completely read only once it has the map that removes it.
-            int removalEpoch = fetchEpoch(survivor);
-            await().atMost(TIMEOUT).ignoreExceptions().until(() -> fetchEpoch(returning) >= removalEpoch);
             String output = runSuccessfully(cluster, "accept-loss", "--all", formatSource(returning))
                     .output();
 
@@ -135,12 +132,6 @@ class ForcedRemovalTest {
 
     static String formatSource(NodeInfo node) {
         return "--source=127.0.0.1:" + node.port();
-    }
-
-    private static int fetchEpoch(NodeInfo node) throws IOException {
-        try (var admin = AdminClient.connect("127.0.0.1", node.port(), TIMEOUT)) {
-            return admin.fetchStatus().epoch();
-        }
     }
 
     static void waitUntilRunning(NodeInfo node) {

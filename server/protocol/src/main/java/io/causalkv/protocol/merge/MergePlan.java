@@ -46,6 +46,18 @@ record MergePlan(ClusterMap map, List<SourceState> states, int memberCount) {
                 .findFirst();
     }
 
+    /** Returns the index of a removed node that has yet to learn of its removal, and so cannot report that it has all its writes. */
+    OptionalInt findUnreadySource() {
+        return IntStream.range(memberCount, states.size())
+                .filter(index -> {
+                    SourceState state = states.get(index);
+                    return state.mayLearnOfRemoval()
+                            && state.epoch() < map.getEpoch()
+                            && map.getProperties().deadNodeIds().contains(state.nodeId());
+                })
+                .findFirst();
+    }
+
     boolean isLost() {
         return streamMembers().anyMatch(SourceState.MemberState::isLost);
     }

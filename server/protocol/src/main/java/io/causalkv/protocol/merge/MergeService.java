@@ -22,6 +22,7 @@ public final class MergeService {
     private final LocalNode node;
     private final SourceDescriber describer;
     private final Map<Integer, Run> runsByShardId = new TreeMap<>();
+    private boolean isSalvaging;
 
     /** One pass over a shard, with the state on which the source's {@link DeleteProof}s rest. */
     private final class Run {
@@ -39,7 +40,7 @@ public final class MergeService {
             this.id = id;
             this.ownShardId = ownShardId;
             replica = node.state().findReplica(ownShardId);
-            initialState = describer.describeShard(ownShardId);
+            initialState = describer.describeShard(ownShardId, isSalvaging);
             purgeHorizon = replica == null ? 0 : replica.getPurgeHorizon();
             long retainedPosition = replica == null ? node.state().getRetainedPosition(ownShardId) : 0;
             cursor = new SourceCursor(
@@ -64,6 +65,7 @@ public final class MergeService {
 
     /** Replaces the start of a node that has replayed its log, and is only read. It logs nothing, and has no peers. */
     public void startSalvage() {
+        isSalvaging = true;
         var _ = node.state().finishReplay();
         node.host().store().setDamageListener((ranges, maxPosition, _) -> {
             node.state().anticipateDamage(new LogRecord.StoreDamaged(ranges, maxPosition));
@@ -80,7 +82,8 @@ public final class MergeService {
         int shardId = request.shardIds().getFirst();
         Run run = runsByShardId.get(shardId);
         switch (request.operation()) {
-            case MergeRequest.Describe _ -> onReply.accept(new MergeReply.State(describer.describeShard(ownShardId)));
+            case MergeRequest.Describe _ ->
+                onReply.accept(new MergeReply.State(describer.describeShard(ownShardId, isSalvaging)));
             case MergeRequest.Open open -> {
                 closeRun(shardId);
                 Runnable openRun = () -> {

@@ -128,6 +128,7 @@ public final class ShardMerge {
     private Round<Step> inspectSources() {
         return fetchPlan(new MergeRequest.Describe()).mapResult(plan -> {
             OptionalInt unreadyIndex = plan.findUnreadyMember();
+            OptionalInt unreadySourceIndex = plan.findUnreadySource();
             if (unreadyIndex.isEmpty() && !plan.isLost() && (acceptedPlan != null || !isCopying(plan))) {
                 return plan.hasPassedAcceptance()
                         ? Step.FINISHED
@@ -136,6 +137,10 @@ public final class ShardMerge {
                 return Step.MAP_CHANGED;
             } else if (unreadyIndex.isPresent()) {
                 return waitOrFail(group.sourceNames().get(unreadyIndex.getAsInt()) + " has not heard from its peers");
+            } else if (unreadySourceIndex.isPresent()) {
+                return waitOrFail(group.sourceNames().get(unreadySourceIndex.getAsInt())
+                        + " has not received the map that removes it. Let it reach the other nodes, or open its volume"
+                        + " with 'causalkv node --salvage'");
             } else if (isCopying(plan) || (acceptedPlan != null && waitCount < MAX_CONFIRMATION_WAIT_COUNT)) {
                 return Step.WAIT;
             } else if (++passCount > MAX_PASS_COUNT) {

@@ -26,11 +26,12 @@ public record SourceDescriber(
         LossMonitor losses,
         RangeRepair repair,
         CatchUp catchUp) {
-    SourceState describeShard(int shardId) {
+    SourceState describeShard(int shardId, boolean isSalvaging) {
         DurableState state = node.state();
         Replica replica = state.findReplica(shardId);
-        boolean hasAllAcknowledgedWrites = replica == null
-                && node.getMap().getProperties().deadNodeIds().contains(node.id())
+        boolean isRemoved =
+                replica == null && node.getMap().getProperties().deadNodeIds().contains(node.id());
+        boolean hasAllAcknowledgedWrites = isRemoved
                 && !state.mayLackRetainedRows()
                 // Otherwise the node may have started with an empty directory on a new host.
                 && node.getMap().getShards().stream().anyMatch(shard -> state.getRetainedPosition(shard.id()) > 0);
@@ -43,6 +44,7 @@ public record SourceDescriber(
                         ? listProofs(replica)
                         : List.of(new DeleteProof(LocatorRanges.FULL, retainedPosition, retainedPosition)),
                 hasAllAcknowledgedWrites,
+                !isRemoved && !isSalvaging,
                 replica != null && verifier.isVerified() && node.clock().isEstablished()
                         ? describeMember(replica)
                         : null);

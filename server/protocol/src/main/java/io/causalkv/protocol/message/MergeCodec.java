@@ -137,8 +137,8 @@ public final class MergeCodec {
                     .writeLong(proof.settledThrough())
                     .writeLong(proof.maxRevision());
         });
-        ReplicaFields.writeNullable(
-                output.writeBoolean(state.hasAllAcknowledgedWrites()), state.member(), MergeCodec::writeMember);
+        output.writeBoolean(state.hasAllAcknowledgedWrites()).writeBoolean(state.mayLearnOfRemoval());
+        ReplicaFields.writeNullable(output, state.member(), MergeCodec::writeMember);
     }
 
     private static SourceState readState(ByteBuf input) {
@@ -153,6 +153,7 @@ public final class MergeCodec {
                                 buffer.readLong(),
                                 buffer.readLong(),
                                 buffer.readLong())),
+                input.readBoolean(),
                 input.readBoolean(),
                 ReplicaFields.readNullable(input, MergeCodec::readMember));
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation differs between the starts of a node
  * @param epoch that of the node's map
  * @param hasAllAcknowledgedWrites whether the node was removed as dead, and still has every write that it acknowledged
+ * @param mayLearnOfRemoval whether the node receives maps, of which none has removed it as dead and dropped its replica yet
  * @param member null unless the source is a running member of the shard that knows the cluster time
  */
 public record SourceState(
@@ -21,6 +22,7 @@ public record SourceState(
         int epoch,
         List<DeleteProof> proofs,
         boolean hasAllAcknowledgedWrites,
+        boolean mayLearnOfRemoval,
         @Nullable MemberState member) {
     public static final int NO_NODE = -1;
 
@@ -44,7 +46,7 @@ public record SourceState(
     }
 
     public static SourceState createForBackup(List<DeleteProof> proofs) {
-        return new SourceState(NO_NODE, 0, 0, proofs, false, null);
+        return new SourceState(NO_NODE, 0, 0, proofs, false, false, null);
     }
 
     public MemberState getMember() {

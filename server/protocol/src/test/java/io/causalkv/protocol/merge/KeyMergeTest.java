@@ -111,7 +111,7 @@ class KeyMergeTest {
     private static SourceState describeMember(Copy copy) {
         var status = new ReplicaStatus(0, 0, ReplicaPhase.OPEN, ShardLoss.NONE, true, 0, List.of(), 0, List.of());
         return new SourceState(
-                0, 0, 0, copy.proofs(), false, new SourceState.MemberState(status, List.of(), true, 0, false, 0));
+                0, 0, 0, copy.proofs(), false, true, new SourceState.MemberState(status, List.of(), true, 0, false, 0));
     }
 
     private static Version findValueVersion(Row row) {

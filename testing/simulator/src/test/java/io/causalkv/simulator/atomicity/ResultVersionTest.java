@@ -92,7 +92,8 @@ class ResultVersionTest {
         cluster.runFor(20 * MILLISECOND);
         cluster.injectFault(NodeAction.KILL, 15 * SECOND, 2);
         cluster.runFor(10 * SECOND);
-        assertThat(cluster.runTransaction(0, INCREMENT).getLastResult().number()).isEqualTo(6);
+        assertThat(cluster.runTransaction(0, INCREMENT).getLastResult().number())
+                .isEqualTo(6);
         cluster.runFor(3 * SECOND);
         cluster.injectFault(NodeAction.COPY_DISK, MILLISECOND, 1);
         long heldTimestamp = delete.version().timestamp() + 5 * SECOND;
@@ -104,8 +105,7 @@ class ResultVersionTest {
         cluster.assertValueEverywhere(KEY, null);
 
         // The source must be node 2. The others have resubmitted the delete, at a position above the horizon.
-        cluster.injectFault(
-                Fault.LinkAction.dropMessages(Scope.ofNodes(0), Fault.Direction.BOTH), 20 * SECOND, 1);
+        cluster.injectFault(Fault.LinkAction.dropMessages(Scope.ofNodes(0), Fault.Direction.BOTH), 20 * SECOND, 1);
         cluster.dropMessages(20 * SECOND, 0, PeerMessage.RangeRequest.class);
         cluster.injectFault(NodeAction.OLD_DISK, SECOND, 1);
         cluster.runFor(2 * SECOND);

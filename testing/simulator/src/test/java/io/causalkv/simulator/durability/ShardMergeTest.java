@@ -188,6 +188,27 @@ class ShardMergeTest {
         assertThat(cluster.openSession(2).getValue(DELETED).isFound()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 120})
+    void waitsUntilASourceHasLearnedOfItsRemoval(int isolationSeconds) {
+        startCluster(5);
+        List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        replaceNodes0And1();
+        cluster.cutLinks(isolationSeconds * SECOND, 0, 1, 2, 3, 4, 5);
+        List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+
+        var result = new SimulatedOperator(cluster.getCluster())
+                .startMerge(0, List.of(cluster.getNode(0), cluster.getNode(1)), (_, _) -> true);
+        cluster.runUntil(result::isDone, 100 * SECOND);
+
+        if (isolationSeconds > 100) {
+            assertThatThrownBy(result::join).hasMessageContaining("n0 has not received the map that removes it");
+        } else {
+            assertThat(result.join().getUnreadNodeIds()).isEqualTo(NodeSet.EMPTY);
+            assertThat(result.join().mayHaveLostWrites()).isFalse();
+        }
+    }
+
     @Test
     void countsARemovedNodeWithoutItsVolumeAsUnread() {
         startCluster(5);
