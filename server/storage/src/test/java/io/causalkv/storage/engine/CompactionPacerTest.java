@@ -19,7 +19,7 @@ class CompactionPacerTest {
 
     @Test
     void exceedsTheSpeedOfADiskBeforeFlushesWait() {
-        assertThat(CompactionPacer.computeBytesPerSecond(0, Database.MAX_LEVEL_ZERO_FILES - 4, Long.MAX_VALUE))
+        assertThat(CompactionPacer.computeBytesPerSecond(0, DatabaseOptions.MIN_STALL_FILE_COUNT - 4, Long.MAX_VALUE))
                 .isGreaterThan(10L << 30);
     }
 }
