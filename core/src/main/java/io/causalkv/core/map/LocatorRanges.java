@@ -81,7 +81,7 @@ public final class LocatorRanges implements LocatorSet {
     }
 
     public LocatorRanges intersectWith(LocatorRanges other) {
-        return combineWith(other, (first, second) -> first && second);
+        return isEmpty() || other.isEmpty() ? EMPTY : combineWith(other, (first, second) -> first && second);
     }
 
     public LocatorRanges subtractRanges(LocatorRanges other) {
