@@ -7,4 +7,9 @@ public interface WriteListener {
     WriteListener NONE = _ -> {};
 
     void handleWrite(long byteCount) throws IOException;
+
+    /** Returns the size of each write to the device. A table is written one at a time, so on a busy disk this sets its rate. */
+    default int getChunkBytes() {
+        return 2 << 20;
+    }
 }
