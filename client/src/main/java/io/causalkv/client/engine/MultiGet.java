@@ -246,6 +246,15 @@ final class MultiGet {
         }
 
         @Override
+        boolean sharesCallWith(Operation other) {
+            return other instanceof KeyRead read && read.getMultiGet().equals(MultiGet.this);
+        }
+
+        private MultiGet getMultiGet() {
+            return MultiGet.this;
+        }
+
+        @Override
         Context getReadContext() {
             return context;
         }

@@ -124,6 +124,11 @@ abstract class Operation {
         return null;
     }
 
+    /** Returns whether {@code other} is a part of the same call, which fails as a whole if either does. */
+    boolean sharesCallWith(Operation other) {
+        return false;
+    }
+
     /** Returns the newest map epoch that the operation's session has seen. */
     int getSessionEpoch() {
         return getReadContext().getEpoch();

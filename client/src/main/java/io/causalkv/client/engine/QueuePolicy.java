@@ -15,7 +15,10 @@ final class QueuePolicy {
         if (link.isAvailable()
                 && !operation.hasAttemptInFlight()
                 && (operation.queueLink == null || shouldMove(operation, operation.queueLink, link, nowMicros))) {
-            if (link.queue.isQueueFull(nowMicros) && !link.isOverloadTransient(nowMicros)) {
+            // A multi-get that waits for no other call must not be refused for its own size.
+            if (link.queue.isQueueFull(nowMicros)
+                    && !link.isOverloadTransient(nowMicros)
+                    && !operation.sharesCallWith(link.queue.getFirst())) {
                 LoadShedder.failOverloaded(operation, link);
                 return;
             }

@@ -104,6 +104,22 @@ class OverloadTest extends EngineFixture {
         assertThat(successCount).isEqualTo(43_000);
     }
 
+    /** The brief overload leaves the links congested, with the lowest concurrency limit and no measured rate. */
+    @Test
+    void servesALargeMultiGetOfAnIdleClientAfterABriefOverload() {
+        refuseEverywhere(ErrorCode.OVERLOADED);
+        startRead();
+        cluster.runFor(200_000);
+        cluster.nodes.forEach(node -> node.interceptor = request -> null);
+        List<Key> keys = IntStream.range(0, 2000)
+                .mapToObj(index -> Key.of("carts", "user" + index))
+                .toList();
+
+        Outcome<List<ReadResult>> outcome = cluster.runOperation(callback -> engine.getValues(session, keys, callback));
+
+        assertThat(outcome.getResult()).hasSize(2000);
+    }
+
     @Test
     void refusesNothingWhileNodesAreSlowButNotSaturated() {
         // Connects to all replicas first, so that their measured round trips do not include the delay.
