@@ -111,7 +111,7 @@ def inject_faults(cluster, generator, seconds, consumers):
     try:
         while time.monotonic() < deadline:
             action = generator.choice(["kill", "pause", "power_loss", "wipe", "disk_rollback", "partition", "move", "split"])
-            site, other_site = generator.sample(sorted({node["site"] for node in cluster.nodes}), 2)
+            site, other_site = generator.sample(cluster.list_sites(), 2)
             if action in ("move", "split"):
                 change = ["set-keyspace", "catalog", f"--replicas={generator.choice([3, 4])}", "--allow-lower-protection"]
                 cluster.run_command("topology", *(change if action == "move" else ["add-node", site]), check=False)

@@ -62,21 +62,40 @@ def retry_call(function, timeout=90):
             time.sleep(0.2)
 
 
+def wait_until(condition, timeout=120, interval=0.2):
+    deadline = time.monotonic() + timeout
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{condition} is still false after {timeout} s")
+        time.sleep(interval)
+
+
 class Cluster:
     """Its directory is kept if a check fails. Leaving the context prints the result, and exits."""
 
     def __init__(self, topology):
         self.directory = pathlib.Path(tempfile.mkdtemp(prefix="causalkv-audit-"))
         (self.directory / "topology.yaml").write_text(topology)
+        self.start_cluster()
+
+    def start_cluster(self):
         self.run_command("cluster", "start", f"--topology={self.directory}/topology.yaml", "--base-port=0", "--heap=384m",
                          "--storage-memory=32m")
         self.refresh_nodes()
+
+    def replace_cluster(self):
+        """Starts a new, empty cluster."""
+        self.run_command("cluster", "stop")
+        (self.directory / "cluster").rename(self.directory / "replaced-cluster")
+        self.start_cluster()
 
     def __enter__(self):
         return self
 
     def __exit__(self, error_type, *_):
         self.run_command("cluster", "stop")
+        for log_file in self.directory.glob("*/nodes/*/node.log"):
+            check_condition("stopped after an internal error" not in log_file.read_text(errors="replace"), "no node crashes", log_file)
         for name, count in sorted(counts.items()):
             print(f"{count:12,}  {name}")
         if violations or error_type:
@@ -87,15 +106,24 @@ class Cluster:
         if not error_type:
             sys.exit(1 if violations else 0)
 
-    def run_command(self, *arguments, check=True):
+    def run_command(self, *arguments, check=True, is_offline=False, timeout=None):
+        """An offline command does not use the cluster."""
         log_event(" ".join(arguments))
-        result = subprocess.run([*LAUNCHER, *arguments, f"--directory={self.directory}/cluster"], capture_output=True, text=True)
+        cluster_options = [] if is_offline else [f"--directory={self.directory}/cluster"]
+        result = subprocess.run([*LAUNCHER, *arguments, *cluster_options], capture_output=True, text=True, timeout=timeout)
         if check and result.returncode != 0:
             raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stdout}{result.stderr}")
         return result
 
     def refresh_nodes(self):
         self.nodes = json.loads(self.run_command("cluster", "status", "--json", check=False).stdout)["nodes"]
+
+    def list_sites(self):
+        return sorted({node["site"] for node in self.nodes})
+
+    def wait_for_repairs(self):
+        """Waits until every replica is whole again, so that the next loss of a disk is within the fault model."""
+        wait_until(lambda: self.run_command("status", "--check", check=False).returncode == 0)
 
     def connect_redis(self, node, timeout=8):
         return redis.Redis(port=node["resp_port"], socket_timeout=timeout, socket_connect_timeout=timeout, decode_responses=True,
@@ -110,15 +138,20 @@ class Session:
         self.connection = None
 
     def run_command(self, *command):
+        return self.run_commands(command)
+
+    def run_commands(self, *commands):
+        """Returns the last reply."""
+        arguments = [argument for command in commands for argument in (len(command), *command)]
         nodes = self.cluster.nodes
         self.connection = self.connection or self.cluster.connect_redis(nodes[self.node_index % len(nodes)])
         try:
-            self.token, replies = self.connection.execute_command("SESSION", "RUN", self.token, len(command), *command)
-            if isinstance(replies[0], redis.RedisError):
-                raise replies[0]
-            return replies[0]
+            self.token, replies = self.connection.execute_command("SESSION", "RUN", self.token, *arguments)
+            if isinstance(replies[-1], redis.RedisError):
+                raise replies[-1]
+            return replies[-1]
         except redis.RedisError as error:
-            counts[f"error {command[0]} {str(error).split()[0]}"] += 1
+            counts[f"error {commands[0][0]} {str(error).split()[0]}"] += 1
             self.move_to_node(self.node_index + 1)
             raise
 

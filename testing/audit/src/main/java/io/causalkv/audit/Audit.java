@@ -15,6 +15,7 @@ import io.causalkv.audit.traffic.ClusterAccess;
 import io.causalkv.audit.traffic.Traffic;
 import io.causalkv.audit.transaction.Attempt;
 import io.causalkv.audit.transaction.TransactionChecker;
+import io.causalkv.audit.transaction.TransactionOutcomeChecker;
 import io.causalkv.client.model.Address;
 import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.LocalCluster;
@@ -133,8 +134,9 @@ record Audit(Path directory, int cohortCount, int transactionSessionCount, long 
                     .toList()
                     .forEach(CompletableFuture::join);
         }
-        TransactionChecker.checkHistory(
-                HistoryFile.readRecords(Attempt.getHistoryPath(directory), Attempt.class), findings);
+        List<Attempt> attempts = HistoryFile.readRecords(Attempt.getHistoryPath(directory), Attempt.class);
+        TransactionChecker.checkHistory(attempts, findings);
+        TransactionOutcomeChecker.checkHistory(attempts, windows, findings);
     }
 
     private void checkCohort(int cohort, List<Window> windows, Findings findings) {

@@ -13,7 +13,7 @@ public enum Rule {
     VERSION_ORDER(true),
     /** The results of a partition's transactions, and of its reads, fit no serial order that respects real time. */
     NOT_LINEARIZABLE(true),
-    /** A write was acknowledged while fewer than two independent replicas were up. */
+    /** A write was acknowledged while fewer than two independent replicas were up, or a transaction with two down. */
     WEAK_ACKNOWLEDGMENT(true),
     /** A valid request or token got an error that is documented as permanent. */
     PERMANENT_ERROR(true),
@@ -22,6 +22,7 @@ public enum Rule {
     WRITE_NOT_VISIBLE(false),
     AVOIDABLE_READ_REFUSAL(false),
     AVOIDABLE_WRITE_REFUSAL(false),
+    AVOIDABLE_TRANSACTION_REFUSAL(false),
     /** Replicas still differed, or a node was not serving, 30 s after a heal. */
     NO_CONVERGENCE(false),
     RESOURCE_GROWTH(false);

@@ -6,6 +6,7 @@ import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.audit.history.Item;
 import io.causalkv.audit.traffic.ClusterAccess;
 import io.causalkv.audit.traffic.Dataset;
+import io.causalkv.audit.transaction.TransactionTraffic;
 import io.causalkv.client.model.Address;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
@@ -62,6 +63,13 @@ final class ClusterProbe {
                         .mapToObj(
                                 partition -> listReplicaSites(map, dataset.getKey(partition * Item.KEYS_PER_PARTITION)))
                         .toList())
+                .toList();
+    }
+
+    List<List<String>> listLedgerReplicaSites() throws IOException {
+        ClusterMap map = mapSource.getMap();
+        return TransactionTraffic.listPartitionKeys().stream()
+                .map(key -> listReplicaSites(map, key))
                 .toList();
     }
 

@@ -43,9 +43,15 @@ final class EpisodeChecker {
         TimeUnit.MICROSECONDS.sleep(Window.DETECTION_MICROS);
         long startMicros = HistoryClock.readMicros();
         var replicaSites = probe.listReplicaSites();
+        var ledgerReplicaSites = probe.listLedgerReplicaSites();
         activity.runActivity();
-        windows.appendRecord(
-                new Window(startMicros, HistoryClock.readMicros(), faults, promisesAvailability, replicaSites));
+        windows.appendRecord(new Window(
+                startMicros,
+                HistoryClock.readMicros(),
+                faults,
+                promisesAvailability,
+                replicaSites,
+                ledgerReplicaSites));
     }
 
     /** Runs {@code export}, which must take a backup and write it to {@code exportFile}, and records its result. */

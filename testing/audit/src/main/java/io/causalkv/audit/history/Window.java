@@ -7,13 +7,15 @@ import java.util.List;
  *
  * @param promisesAvailability false if more than two groups were down
  * @param replicaSites by cohort and partition
+ * @param ledgerReplicaSites by partition of the transactions
  */
 public record Window(
         long startMicros,
         long endMicros,
         FaultState faults,
         boolean promisesAvailability,
-        List<List<List<String>>> replicaSites) {
+        List<List<List<String>>> replicaSites,
+        List<List<String>> ledgerReplicaSites) {
 
     /** The documented time in which a fault is detected, and in which a restarted node serves again. */
     public static final long DETECTION_MICROS = 3_000_000;

@@ -53,6 +53,10 @@ public record Attempt(
         INDETERMINATE
     }
 
+    boolean usesRedis() {
+        return session.startsWith("site-") || session.startsWith("token-");
+    }
+
     public static Path getHistoryPath(Path directory) {
         return directory.resolve("transactions.jsonl.gz");
     }

@@ -127,7 +127,7 @@ final class JavaPartitionClient implements PartitionClient {
         };
     }
 
-    private static Key createKey(int partition, String field) {
+    static Key createKey(int partition, String field) {
         return Key.of(PartitionClient.getKeyspace(partition), null, PartitionClient.getPartitionKey(partition), field);
     }
 

@@ -6,6 +6,7 @@ import io.causalkv.audit.transaction.Attempt.Kind;
 import io.causalkv.audit.transaction.Attempt.Outcome;
 import io.causalkv.audit.transaction.PartitionClient.RequestFailure;
 import io.causalkv.client.CausalKvClient;
+import io.causalkv.core.Key;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import redis.clients.jedis.Connection;
 
 /** Sends and records the requests of the sessions that use transactions. All share the same partitions. */
@@ -51,6 +53,13 @@ public final class TransactionTraffic implements Closeable {
         this.sessionCount = sessionCount;
         sites = List.copyOf(clientsBySite.keySet());
         history = new HistoryFile<>(Attempt.getHistoryPath(historyDirectory));
+    }
+
+    /** Returns a key of each partition, in the order of the partitions. */
+    public static List<Key> listPartitionKeys() {
+        return IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(partition -> JavaPartitionClient.createKey(partition, COUNTER_FIELD))
+                .toList();
     }
 
     /** One session. Half of them use Java, a quarter {@code SESSION RUN}, and a quarter their site's session. */

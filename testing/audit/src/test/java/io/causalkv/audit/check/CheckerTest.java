@@ -226,7 +226,7 @@ class CheckerTest {
     /** Each letter of {@code messageSites} and {@code listingSites} is the site of one replica. */
     private void addWindow(FaultState faults, String messageSites, String listingSites) {
         var replicaSites = List.of(List.of(messageSites.split("")), List.of(listingSites.split("")));
-        windows.add(new Window(nowMicros, Long.MAX_VALUE, faults, true, List.of(replicaSites)));
+        windows.add(new Window(nowMicros, Long.MAX_VALUE, faults, true, List.of(replicaSites), List.of()));
     }
 
     private void addWrite(int session, Item... items) {
