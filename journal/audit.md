@@ -392,12 +392,13 @@ every key from every site. It fails on a partial batch, an early or undone expir
 | `FALSE_NOT_FOUND` | a key is absent, and no delete can supersede the puts in the reader's causal past | |
 | `VERSION_ORDER` | a write has a lower version than one in its causal past | |
 | `NOT_LINEARIZABLE` | the transactions, reads and backups of a partition fit no serial order: a lost or repeated effect, a partial batch, or a second winner | |
-| `WEAK_ACKNOWLEDGMENT` | a write is acknowledged with one replica up, or two replicas share a failure group | |
+| `WEAK_ACKNOWLEDGMENT` | a write is acknowledged with one replica up, a transaction writes with two down, or two replicas share a failure group | |
 | `PERMANENT_ERROR` | a valid request or token gets a permanent error | |
 | `UNEXPECTED_EXIT` | a node exits without a fault that stops it; its heap is 256 MiB | |
 | `WRITE_NOT_VISIBLE` | any session misses an acknowledged write; in an outage, one that was made during it | 3 s after the acknowledgment; none for a backup |
 | `AVOIDABLE_READ_REFUSAL` | a read fails although its site has a link to a live replica. Exempt are partitions that were written as one of their replicas failed, or while each live one was down | from 3 s after the fault |
 | `AVOIDABLE_WRITE_REFUSAL` | a write fails although two replicas are up, and its site has a link to one | from 3 s after the fault |
+| `AVOIDABLE_TRANSACTION_REFUSAL` | a transaction fails although at most one of its replicas has been down in the episode. Exempt are failed links between live sites, Redis sessions in an outage, and scripts that time out on a contended key | from 3 s after the fault |
 | `NO_CONVERGENCE` | replicas differ, or a node is not available | a poll of all nodes must prove it within 30 s of the heal, restart included |
 | `RESOURCE_GROWTH` | in a run of 15 minutes or more, the highest memory, handle count or disk use of any node in the last third is 25% above the earlier peak | |
 
@@ -413,7 +414,74 @@ for each rule that is judged from the record.
 ## Details: What the audit does not show
 
 - **Rare races.** The simulator tries far more orders of events.
-- **A disk's volatile cache, or a torn block.** An emulated power loss keeps whatever the log has submitted to the kernel, and so do most virtual disks.
+- **A torn 4 KiB block.** Only `power_loss.py` loses unflushed blocks; an emulated power loss keeps whatever the log has submitted to the kernel.
 - **An idle cluster, several users, and data larger than memory.** The audit has none of them.
 - **A site without a link to any replica of a key.** Its requests fail although all nodes are up, and the rules exempt that.
 - **Slow leaks.** `RESOURCE_GROWTH` needs runs of 15 minutes or more.
+
+## Power losses, S3, expiry and the availability of transactions
+
+**Problem.** No run had lost an unflushed block, so nothing on node processes would have noticed a missing `O_DSYNC`. S3, pruning, the
+expiry of feed cursors, the Python package under faults, and whether a transaction must succeed were not judged either.
+
+| promise | check |
+| --- | --- |
+| P1 on a disk with a volatile cache | `power_loss.py`: each data and state directory is ext4 on a loop device, whose image reverts unflushed blocks at the cut. In half of the episodes the third replica is cut off first and one of the other two disks is replaced, so one disk must have every write |
+| a backup is a causal cut with all earlier writes, and keeps expiries | `backups.py`: each session writes its own keys in one chain, so a cut must equal a prefix of every chain, and be closed under the reads between chains. Two replicas down, a killed command, two commands, a stalled store, a move, a concurrent prune, purged tombstones |
+| a transaction needs all replicas but one, and no more | `TransactionOutcomeChecker` |
+| a lock with an expiry has one holder; the reply to `PERSIST` is final | `expiry.py` |
+| a feed cursor gets every delete or `FEED_EXPIRED` | the same. A reboot of all nodes with clocks ahead lets 45 and 150 minutes pass |
+| the Python package repeats a write exactly once, and finds a live site | `failover.py` |
+
+The first power cuts came after `SIGKILL`, and three of four reverted no block: the kernel had finished the writes meanwhile. The cut now comes at a flush.
+
+`TransactionOutcomeChecker` first failed 21 of 3,916 transactions (seed 41002, 48 sessions). All were Lua scripts on the hottest partitions that ended after 5 s with
+`SNAPSHOT_CONTENDED`, which the Redis page states. They are now counted and not judged. A script has no priority over other writes, so it can starve.
+
+### Planted faults
+
+| change to a copy of the product | result |
+| --- | --- |
+| the log is opened without `O_DSYNC` | `power_loss.py`: the first cut reverted 10,641 blocks, and the shard was lost |
+| a backup omits 1 tombstone in 50 | `backups.py`: a cut was no prefix, also after pruning and in the restored cluster |
+| a transaction sets an expiry 1.3 s early | `expiry.py`: 98 pairs of holders |
+| a cursor never expires | `expiry.py`: 24 reads missed deletes. So the script does reach their purge |
+| a read expires a value 0.9 s early | an invariant stopped the nodes. The scripts now report that too |
+
+### Findings
+
+| finding | outcome |
+| --- | --- |
+| With two of four replicas down, a delayed `SESSION RUN AT` replaced the result of a later `INCR` in 25 of 25 keys, where the Redis page promised `VERSION_EXPIRED` | The guarantees allow it, since the key must stay writable. The page is corrected |
+
+### The guarantees, compared with 448517e1
+
+P1 to P6 have the same text, except that P6 no longer links to the conditions of its measurement.
+
+| change | verdict |
+| --- | --- |
+| dropped: `writeBatch` is not atomic; a lower version after the loss of all hosts that knew the time; suspended machines and clock rates, below level 5 | still true, and restored |
+| dropped: stale reads beside a node of c407f588 | right: no rolling upgrade from it is supported |
+| an unanswered Redis write, an accepted loss, two lost disks beside a cut-off replica, and new failure groups were open bugs, and are now limits | **weaker as promises.** The behaviour is the same or better, and each is still stated |
+| new: a node that needs over 1 s to acknowledge counts as down; the clone of a container; 256 skipped ranges | **weaker than the earlier text.** In a container, 448517e1 refused the clone's read, and the plain restart's too |
+
+[The three cases of the fault model](host-state.md) that stay: the first two cannot be fixed without refusing or delaying what P3 requires, so they are trades.
+The third is not shown to be impossible. A hull of the evicted ranges could block the compaction of a token, and leave the decision to the shard's replicas.
+
+### Changes to tests and oracles after 448517e1
+
+These verdicts come from reading the changes.
+
+| change | verdict |
+| --- | --- |
+| `RedisDriver` | as strict: the same timeout has moved |
+| `JsonLinesReader` | as strict for format 1. In format 2, which 448517e1 refused, it drops from the causal check each key on which a concurrent put has superseded a result, and **does not report that**. No command writes format 2 |
+| `CheckedSession` | as strict for the earlier operations. A feed's change is not checked against a causal past whose newest write of that key was given up by an operator; refusals of feeds and listings are counted, not judged |
+| `ReadChecker` | as strict without expiry. An absence needs an expiry that a node has reached, and a purge; it adds `EARLY_EXPIRY` and the return of an expired value |
+| `WriteLedger` | stricter: expiries, whole batches, results on two nodes. It accepts a merge's tombstone only over a purged write |
+| `DiskLosses`, `FrontierAdversary` | as strict: the same shards may be accepted, through the operator's real steps |
+| `TopologyChanger` | as strict: automatic replacement is a new scenario, in which nothing is forced |
+| `client_with_netty_4_1`, replaced by `testing/libraries/run` | stricter: the published jar in Spring Boot 3.5 with both native libraries, through an outage, in CI. The unshaded jar still needs Netty 4.2, as documented |
+| `TransactionRefusals`: a reboot while another member is down (0fca1a7b) | weaker, for a stated limit. Like the clause beside it, it accepts any error code |
+| the same, without the half-open connection and the survivors behind the frontier; `ForcedRemovalTest`; `delayed_writes.py`; `LaggardTest` | stricter |
+| `PurgeChecker` skips a node that has left the shard; `WriteLedger` accepts a merge's tombstone over a purged expired put (af899f01) | weaker, for true reasons. The first write is still checked at each member that logs it |
