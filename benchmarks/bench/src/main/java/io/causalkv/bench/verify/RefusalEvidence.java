@@ -47,7 +47,10 @@ public final class RefusalEvidence implements FaultTimeline {
     /** By key id, in time order. */
     private final Map<Integer, List<Observation>> observations = new HashMap<>();
 
+    private final Map<Route, Boolean> writableByRoute = new HashMap<>();
     private int observationCount;
+
+    private record Route(int mapEpoch, FaultPeriod period, int siteId, int shardId) {}
 
     private record Observation(
             int nodeId, long timeMicros, @Nullable Version version) {}
@@ -100,8 +103,10 @@ public final class RefusalEvidence implements FaultTimeline {
     public boolean isWritable(int site, int key, long startMicros, long endMicros) {
         ClusterMap map = getMapAt(endMicros);
         FaultPeriod period = plan.schedule().getPeriodAt(startMicros);
-        return LatencyBudget.computeBudget(map, period, findUsableSite(map, period, site), getShard(map, key))
-                .writable();
+        Shard shard = getShard(map, key);
+        return writableByRoute.computeIfAbsent(
+                new Route(map.getEpoch(), period, site, shard.id()),
+                _ -> LatencyBudget.computeBudget(map, period, findUsableSite(map, period, site), shard).writable());
     }
 
     @Override
