@@ -6,6 +6,9 @@ public final class EngineCounters {
     long hedgeCount;
     long rebindCount;
 
+    /** The timers of operations that have expired. */
+    long timerCount;
+
     EngineCounters() {}
 
     /** Returns the requests sent for operations, including retries and hedges. */

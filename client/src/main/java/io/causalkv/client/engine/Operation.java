@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 abstract class Operation {
     private static final long MIN_HEDGE_MARGIN_MICROS = 20_000;
     static final long RECHECK_MICROS = 50_000;
+
+    /** About ten times the cost of a recheck, which is mostly cache misses. */
+    private static final long RECHECK_MICROS_PER_OPERATION = 10;
+
     private static final long MIN_BACKOFF_MICROS = 20_000;
     private static final long MAX_BACKOFF_MICROS = 320_000;
 
@@ -203,6 +207,7 @@ abstract class Operation {
         if (slot == INACTIVE) {
             return;
         }
+        dispatcher.counters.timerCount++;
         if (queueLink != null) {
             QueuePolicy.handleTimer(this, queueLink, nowMicros);
         } else if (nowMicros >= deadlineMicros) {
@@ -217,7 +222,7 @@ abstract class Operation {
             if (allowsHedging() && dispatcher.hedges.tryStartHedge(latestAttempt, nowMicros)) {
                 Router.routeAttempt(this, nowMicros);
             } else {
-                setTimer(nowMicros + RECHECK_MICROS);
+                setTimer(nowMicros + getRecheckMicros(RECHECK_MICROS));
             }
             link.refreshState(nowMicros);
         } else if (!budgetRequired
@@ -393,6 +398,14 @@ abstract class Operation {
     final void startBackoff(long nowMicros) {
         setTimer(nowMicros + dispatcher.applyJitter(backoffMicros));
         backoffMicros = Math.min(2 * backoffMicros, MAX_BACKOFF_MICROS);
+    }
+
+    /**
+     * Returns how often to look at a waiting operation again. With a fixed interval, a large backlog would take the whole event
+     * loop, which could then not read the replies that reduce it. See journal/scale.md.
+     */
+    final long getRecheckMicros(long minMicros) {
+        return Math.max(minMicros, dispatcher.operations.getSize() * RECHECK_MICROS_PER_OPERATION);
     }
 
     final void setTimer(long dueMicros) {

@@ -27,7 +27,11 @@ final class QueuePolicy {
             operation.queueLink = link;
             link.queue.enqueueOperation(operation);
         }
-        operation.setTimer(nowMicros + 2 * Operation.RECHECK_MICROS);
+        long minMicros = 2 * Operation.RECHECK_MICROS;
+        // The recheck that ends the wait must not be late, or the queue would send a request that has no time for its
+        // reply.
+        long remainingMicros = Math.max(minMicros, getLatestSendMicros(operation) - nowMicros);
+        operation.setTimer(nowMicros + Math.min(operation.getRecheckMicros(minMicros), remainingMicros));
     }
 
     /** An operation that was shed or refused returns to the end of a queue, so during a transient overload old ones go first. */
@@ -41,8 +45,7 @@ final class QueuePolicy {
     /** Fails an operation that has waited too long in the queue of {@code link}, and otherwise routes it again. */
     static void handleTimer(Operation operation, NodeLink link, long nowMicros) {
         long timeoutMicros = operation.dispatcher.config.timeoutMicros();
-        if (link.isOverloadTransient(nowMicros)
-                && operation.deadlineMicros - nowMicros > timeoutMicros / REPLY_SHARE_DIVISOR) {
+        if (link.isOverloadTransient(nowMicros) && nowMicros < getLatestSendMicros(operation)) {
             // A replica that has shed the operation may have recovered before this one.
             operation.triedMask &= ~operation.shedMask;
             Router.routeAttempt(operation, nowMicros);
@@ -59,6 +62,10 @@ final class QueuePolicy {
             operation.queueLink.queue.dequeueOperation(operation);
             operation.queueLink = null;
         }
+    }
+
+    private static long getLatestSendMicros(Operation operation) {
+        return operation.deadlineMicros - operation.dispatcher.config.timeoutMicros() / REPLY_SHARE_DIVISOR;
     }
 
     /** A move loses the operation's position, so it takes a much shorter queue, as a warm node has beside a cold one. */

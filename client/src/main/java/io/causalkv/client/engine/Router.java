@@ -62,7 +62,7 @@ final class Router {
             operation.setTimer(nowMicros + 1);
         } else if (!link.isAvailable() && operation.isAwaitingResponsiveNode()) {
             // A node that is catching up would refuse the hedge.
-            operation.setTimer(nowMicros + 2 * Operation.RECHECK_MICROS);
+            operation.setTimer(nowMicros + operation.getRecheckMicros(2 * Operation.RECHECK_MICROS));
         } else if (link.isSaturated() && !QueuePolicy.mayBypassQueue(operation, link, nowMicros)) {
             QueuePolicy.waitForCapacity(operation, link, nowMicros);
         } else if (!OutagePolicy.isSoleSurvivor(operation, target, route, link, nowMicros)) {
@@ -164,7 +164,7 @@ final class Router {
         } else if (obstacle.code().isRetryable() && operation.getAgeMicros(nowMicros) < REPLICA_RETURN_WAIT_MICROS) {
             // The pass stays open, so only a replica that returns gets an attempt.
             operation.lastFailure = obstacle;
-            operation.setTimer(nowMicros + 2 * Operation.RECHECK_MICROS);
+            operation.setTimer(nowMicros + operation.getRecheckMicros(2 * Operation.RECHECK_MICROS));
         } else {
             operation.failOperation(obstacle.code(), obstacle.message());
         }

@@ -73,6 +73,20 @@ class OverloadTest extends EngineFixture {
     }
 
     @Test
+    void boundsTheRateOfTimersWhateverTheBacklog() {
+        returnNodeToSlowReplicas();
+        offerReads(60_000, 1);
+        long initialCount = engine.getCounters().timerCount;
+
+        cluster.runFor(2_000_000);
+
+        assertThat(engine.getCounters().timerCount - initialCount).isLessThan(2 * 125_000);
+        cluster.nodes.forEach(node -> node.serviceMicros = 10);
+        cluster.runFor(2_000_000);
+        assertThat(successCount).isEqualTo(60_000);
+    }
+
+    @Test
     void shortensItsQueuesIfOverloadLastsWhileANodeKeepsReturning() {
         returnNodeToSlowReplicas();
         offerReads(3 * CAPACITY_PER_SECOND, 9);

@@ -106,7 +106,8 @@ public final class RefusalEvidence implements FaultTimeline {
         Shard shard = getShard(map, key);
         return writableByRoute.computeIfAbsent(
                 new Route(map.getEpoch(), period, site, shard.id()),
-                _ -> LatencyBudget.computeBudget(map, period, findUsableSite(map, period, site), shard).writable());
+                _ -> LatencyBudget.computeBudget(map, period, findUsableSite(map, period, site), shard)
+                        .writable());
     }
 
     @Override
