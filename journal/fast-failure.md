@@ -54,4 +54,4 @@ The audit counts each unavoidable refusal by its duration. These are single runs
 - Of the 91 slow writes, 70 still ended with a stalled replica's refusal. Why they reached it is not known.
 - Refusals of 2 to 4 s remain in rolling outages. The probable cause is the wait of 3 s for a replica that has just returned.
 - Forwarding through another node would serve the first kind. It needs a peer message, a bounded table of requests, and a rule for
-  keyspaces that exclude regions, and was not built.
+  keyspaces that exclude regions. It [was built later](request-forwarding.md).

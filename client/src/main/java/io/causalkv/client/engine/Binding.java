@@ -65,6 +65,13 @@ final class Binding {
         return siteNodeIds.length == 0 ? null : getLink(monitorNodeId).getFailure();
     }
 
+    /** Returns an available node of the site to which the client has a direct link, or null. */
+    @Nullable
+    Node findGateway() {
+        NodeLink monitor = siteNodeIds.length == 0 ? null : getLink(monitorNodeId);
+        return monitor != null && getNodeHealth(monitor) == Health.AVAILABLE && !monitor.usesGateway() ? monitor.node : null;
+    }
+
     /** See {@link NodeLink#requestStateSince}. */
     void requestStateSince(long timeMicros, long nowMicros) {
         if (siteNodeIds.length > 0) {

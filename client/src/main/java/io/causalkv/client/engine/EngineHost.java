@@ -13,4 +13,9 @@ public interface EngineHost {
 
     /** Starts to connect. The listener is not called before this method returns. */
     Connection openConnection(Address address, ConnectionListener listener);
+
+    /** As {@link #openConnection}, for a connection whose hello asks the node to forward its requests. */
+    default Connection openGatewayConnection(Address address, ConnectionListener listener) {
+        return openConnection(address, listener);
+    }
 }

@@ -39,6 +39,12 @@ final class NodeLink {
     private static final long MAX_RECONNECT_MICROS = 500_000;
     private static final long REFUSED_RECONNECT_MICROS = 5_000_000;
 
+    /** A gateway keeps its route to the node only while it is used. */
+    private static final long GATEWAY_PING_INTERVAL_MICROS = 1_000_000;
+
+    /** Above any round trip, so that a replica with a direct link is tried first. */
+    private static final long GATEWAY_PENALTY_MICROS = 1_000_000;
+
     private static final int RESERVE_FACTOR = 3;
 
     final int clientSiteId;
@@ -59,6 +65,11 @@ final class NodeLink {
     private boolean available = true;
     private @Nullable Failure failure;
     private boolean timedOut;
+    /** Whether a gateway has been tried since the node last answered a hello or a ping. */
+    private boolean gatewayTried;
+    /** Whether the last connection that failed had a gateway. A direct one follows it at once. */
+    private boolean gatewayFailed;
+
     private long reconnectMicros = Long.MIN_VALUE;
     private long reconnectDelayMicros = MIN_RECONNECT_MICROS;
     private boolean stateRequested;
@@ -117,6 +128,23 @@ final class NodeLink {
      */
     boolean isReturning(long nowMicros) {
         return nowMicros < returnDeadlineMicros;
+    }
+
+    boolean usesGateway() {
+        return connection instanceof GatewayConnection;
+    }
+
+    /** Replaces a connection that {@link #hasTimedOut} by one through {@code gateway}. Operations wait only for the first try. */
+    void connectThroughGateway(Node gateway, long nowMicros) {
+        if (usesGateway() || gatewayFailed) {
+            return;
+        }
+        closeConnection();
+        timedOut = gatewayTried;
+        gatewayTried = true;
+        Request.Hello hello = createHello();
+        connection = new GatewayConnection(dispatcher.host, gateway, node, hello, new Listener(connectionNumber));
+        requestState(connection, hello.markForwarded(), nowMicros);
     }
 
     /** Returns whether the node has answered on the current connection. */
@@ -179,6 +207,7 @@ final class NodeLink {
                         : boundSite.roundTripMicros().get(node.siteId()))
                 + getDelayMicros()
                 + (node.siteId() == boundSite.id() ? 0 : 1)
+                + (usesGateway() ? GATEWAY_PENALTY_MICROS : 0)
                 + queue.computeCost(nowMicros);
     }
 
@@ -249,6 +278,11 @@ final class NodeLink {
         if (connection == null) {
             return;
         }
+        if (connection instanceof GatewayConnection gateway && gateway.probeDirectLink(nowMicros) && inFlightCount == 0) {
+            closeConnection();
+            timedOut = false;
+            openConnection(nowMicros);
+        }
         silence.handleTick(nowMicros, elapsedMicros);
         concurrency.handleTick(elapsedMicros, getRoundTripMicros());
         queue.handleTick(elapsedMicros);
@@ -260,7 +294,7 @@ final class NodeLink {
                     true);
         } else if (stateRequested) {
             silence.expectReply(nowMicros + getHandshakeMicros() + getRoundTripMicros());
-        } else if (isSilent()) {
+        } else if (isSilent() || (usesGateway() && getStateAgeMicros(nowMicros) >= GATEWAY_PING_INTERVAL_MICROS)) {
             sendPing(nowMicros);
         }
         if (isSilent() && dispatcher.view.isLive(node.id())) {
@@ -290,16 +324,19 @@ final class NodeLink {
     /** Closes the connection and hands its attempts and queued operations back for routing. */
     private void failConnection(Failure cause, boolean mayHaveRun) {
         long nowMicros = dispatcher.host.getMonotonicMicros();
-        timedOut = silence.getSilenceMicros() >= CONNECTION_TIMEOUT_MICROS;
+        gatewayFailed = usesGateway();
+        timedOut = gatewayFailed || silence.getSilenceMicros() >= CONNECTION_TIMEOUT_MICROS;
         closeConnection();
         failure = cause;
         if (cause.code() == ErrorCode.RECOVERING) {
             markReturning(nowMicros);
         }
         idleDeadlineMicros = nowMicros + PROBE_IDLE_TIMEOUT_MICROS;
+        if (!gatewayFailed) {
         reconnectMicros = nowMicros
                 + dispatcher.applyJitter(cause.code().isRetryable() ? reconnectDelayMicros : REFUSED_RECONNECT_MICROS);
         reconnectDelayMicros = Math.min(2 * reconnectDelayMicros, MAX_RECONNECT_MICROS);
+        }
         List<Attempt> failed = inFlightCount == 0 ? List.of() : dispatcher.listAttempts(this);
         failed.forEach(this::removeAttempt);
         for (Attempt attempt : failed) {
@@ -317,7 +354,11 @@ final class NodeLink {
 
     private void openConnection(long nowMicros) {
         connection = dispatcher.host.openConnection(Address.of(node), new Listener(connectionNumber));
-        requestState(connection, dispatcher.createHello(getClientSite().name(), node.id()), nowMicros);
+        requestState(connection, createHello(), nowMicros);
+    }
+
+    private Request.Hello createHello() {
+        return dispatcher.createHello(getClientSite().name(), node.id());
     }
 
     private void closeConnection() {
@@ -396,6 +437,7 @@ final class NodeLink {
         ready = true;
         available = state.available();
         failure = null;
+        gatewayTried = false;
         reconnectDelayMicros = MIN_RECONNECT_MICROS;
         stateRequested = false;
         dispatcher.view.recordTime(state, stateRequestMicros, nowMicros);

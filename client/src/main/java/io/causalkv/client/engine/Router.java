@@ -4,6 +4,7 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +148,7 @@ final class Router {
             routeAttempt(operation, nowMicros);
             return;
         }
+        connectThroughGateway(operation, target, route, nowMicros);
         Failure obstacle = probeReplicas(operation, target, route, nowMicros);
         operation.dispatcher.pings.requestPing();
         OutagePolicy.Verdict verdict = OutagePolicy.judgeOperation(operation, target, route, nowMicros);
@@ -167,6 +169,27 @@ final class Router {
             operation.setTimer(nowMicros + operation.getRecheckMicros(2 * Operation.RECHECK_MICROS));
         } else {
             operation.failOperation(obstacle.code(), obstacle.message());
+        }
+    }
+
+    /** If the client reaches no available replica, connects through a node of its site to those that the cluster reports as live. */
+    private static void connectThroughGateway(Operation operation, Shard target, Binding route, long nowMicros) {
+        Dispatcher dispatcher = operation.dispatcher;
+        List<NodeLink> links = target.members().stream()
+                .filter(member -> isCandidate(operation, member))
+                .map(member -> route.getLink(member.nodeId()))
+                .toList();
+        Node gateway = links.stream().anyMatch(link -> link.isUsable() && link.isAvailable()) ? null : route.findGateway();
+        if (gateway == null
+                || !dispatcher.view.hasLiveNodes()
+                || !FeatureLevels.hasLevel5(dispatcher.getMap())
+                || !dispatcher.getMap().allowsCopyAt(operation.key, gateway.siteId())) {
+            return;
+        }
+        for (NodeLink link : links) {
+            if (link.hasTimedOut() && dispatcher.view.isLive(link.node.id())) {
+                link.connectThroughGateway(gateway, nowMicros);
+            }
         }
     }
 

@@ -35,6 +35,7 @@ public sealed interface Request {
      * @param user empty if the client has no credentials
      * @param nodeId the expected node, or {@link #ANY_NODE}
      * @param administrative whether the connection is for commands and not for sessions
+     * @param forwarded whether the receiver forwards the connection's requests to {@code nodeId}, from feature level 5
      */
     record Hello(
             long id,
@@ -44,12 +45,21 @@ public sealed interface Request {
             String user,
             String password,
             int nodeId,
-            boolean administrative)
+            boolean administrative,
+            boolean forwarded)
             implements Request {
         public static final int ANY_NODE = -1;
 
         public Hello(long id, int wireVersion, int clusterId, String site, String user, String password) {
             this(id, wireVersion, clusterId, site, user, password, ANY_NODE, false);
+        }
+
+        public Hello(long id, int wireVersion, int clusterId, String site, String user, String password, int nodeId, boolean administrative) {
+            this(id, wireVersion, clusterId, site, user, password, nodeId, administrative, false);
+        }
+
+        public Hello markForwarded() {
+            return new Hello(id, wireVersion, clusterId, site, user, password, nodeId, administrative, true);
         }
 
         @Override

@@ -104,6 +104,9 @@ public final class RequestCodec {
             output.writeInt(hello.nodeId()).writeBoolean(hello.administrative());
             if (hello.wireVersion() > BASE_WIRE_VERSION) {
                 output.writeShort(hello.wireVersion());
+                if (hello.forwarded()) {
+                    output.writeBoolean(true);
+                }
             }
         } else if (request instanceof Request.Admin admin) {
             writeString(writeHeader(output, ADMIN, request), admin.command());
@@ -171,12 +174,14 @@ public final class RequestCodec {
         String password = readString(input);
         int nodeId = input.readInt();
         boolean administrative = input.readBoolean();
+        boolean forwarded = false;
         if (input.isReadable(Short.BYTES)) {
             wireVersion = Math.max(wireVersion, Math.min(input.readUnsignedShort(), WIRE_VERSION));
+            forwarded = wireVersion > BASE_WIRE_VERSION && input.isReadable() && input.readBoolean();
         }
         // A later client can add trailing fields, and still connect to this release.
         input.skipBytes(input.readableBytes());
-        return new Request.Hello(id, wireVersion, clusterId, site, user, password, nodeId, administrative);
+        return new Request.Hello(id, wireVersion, clusterId, site, user, password, nodeId, administrative, forwarded);
     }
 
     private static List<Long> readChunkHashes(ByteBuf input) {

@@ -185,12 +185,14 @@ final class NativePort implements ConnectionAcceptor.Port {
                                 hello.clusterId()));
             }
             int nodeId = runtime.getPeers().getNodeId();
-            if (hello.nodeId() != Request.Hello.ANY_NODE && hello.nodeId() != nodeId) {
+            if (!hello.forwarded() && hello.nodeId() != Request.Hello.ANY_NODE && hello.nodeId() != nodeId) {
                 throw new InvalidInputException(
                         ErrorCode.UNREACHABLE, "this is node " + nodeId + ", not " + hello.nodeId());
             }
             ClientFrontend frontend = runtime.getFrontend();
-            if (wireVersion == WireVersion.V2) {
+            if (hello.forwarded()) {
+                frontend = frontend.withHandler(runtime.createForwardingHandler(hello.nodeId()));
+            } else if (wireVersion == WireVersion.V2) {
                 frontend = frontend.withHandler(outdatedClients.admitClient(channel, hello, frontend.handler()));
             }
             boolean reserved = hello.administrative()

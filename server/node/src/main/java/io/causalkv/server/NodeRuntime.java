@@ -17,6 +17,7 @@ import io.causalkv.server.config.EmulationConfig;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.emulation.Emulator;
 import io.causalkv.server.frontend.ClientFrontend;
+import io.causalkv.server.frontend.RequestHandler;
 import io.causalkv.server.metrics.ServerMetrics;
 import io.causalkv.server.metrics.ServerMetrics.Timer;
 import io.causalkv.server.net.NodeLoop;
@@ -180,6 +181,21 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         } catch (Throwable e) {
             loop.reportFailure(e);
         }
+    }
+
+    /** Returns the handler of a connection whose requests are meant for the node {@code targetId}. */
+    RequestHandler createForwardingHandler(int targetId) {
+        return (request, principal, onReply) -> {
+            if (request instanceof Request.Admin || isSalvaging || loop.hasFailed()) {
+                dispatchRequest(request, principal, onReply);
+                return;
+            }
+            try {
+                protocol.forwardRequest(targetId, request, onReply);
+            } catch (Throwable e) {
+                loop.reportFailure(e);
+            }
+        };
     }
 
     void exportMetrics(Map<String, Long> target) {

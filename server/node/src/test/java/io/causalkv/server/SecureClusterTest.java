@@ -163,6 +163,23 @@ class SecureClusterTest {
     }
 
     @Test
+    void forwardsOnlyTheRequestsThatTheUserMaySend() throws Exception {
+        String password = store.readCredentials("shop").password();
+        var hello = new Request.Hello(0, RequestCodec.WIRE_VERSION, 0, "", "shop", password, 1, false, true);
+        try (RawConnection connection = connectWithTls(null)) {
+            assertThat(connection.exchangeMessages(hello)).hasFieldOrPropertyWithValue("nodeId", 1);
+
+            assertThat(connection.exchangeMessages(
+                            new Request.Get(1, LISTING, Context.EMPTY, Request.ReadMode.LATEST, true)))
+                    .isInstanceOfSatisfying(
+                            Reply.Value.class,
+                            reply -> assertThat(reply.value()).asString().isEqualTo("listing"));
+            connection.sendRequest(new Request.Get(2, ORDER, Context.EMPTY, Request.ReadMode.LATEST, true));
+            connection.expectFailure(2, ErrorCode.FORBIDDEN);
+        }
+    }
+
+    @Test
     void refusesClientAndPeerWithoutTls() throws Exception {
         assertThatThrownBy(() -> connectAdmin(ClientCredentials.NONE))
                 .hasMessageStartingWith(ErrorCode.UNREACHABLE.name())

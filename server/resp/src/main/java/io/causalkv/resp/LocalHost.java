@@ -35,6 +35,12 @@ final class LocalHost extends NettyHost {
         return address.equals(localAddress) ? new LocalConnection(listener) : super.openConnection(address, listener);
     }
 
+    /** Only the native port forwards requests, so even the own node is reached through a socket. */
+    @Override
+    public Connection openGatewayConnection(Address address, ConnectionListener listener) {
+        return super.openConnection(address, listener);
+    }
+
     @Override
     protected @Nullable SslContext getSslContext() {
         return node.getSecurity().getNodeClientContext();

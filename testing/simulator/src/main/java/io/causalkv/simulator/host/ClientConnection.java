@@ -20,6 +20,9 @@ final class ClientConnection implements Connection {
     private final SimulatedNode node;
     private final ConnectionListener listener;
 
+    /** The node that serves the requests. It differs from {@link #node} if that forwards them. */
+    private SimulatedNode target;
+
     private Site site;
     private Stream requests;
     private Stream replies;
@@ -29,6 +32,7 @@ final class ClientConnection implements Connection {
         this.cluster = cluster;
         this.site = site;
         this.node = node;
+        target = node;
         this.listener = listener;
         environment = cluster.getEnvironment();
         requests = new Stream(Endpoint.forClients(site.id()), node.getEndpoint());
@@ -41,13 +45,14 @@ final class ClientConnection implements Connection {
             site = Objects.requireNonNullElse(cluster.getMap().findSite(hello.site()), site);
             requests = new Stream(Endpoint.forClients(site.id()), node.getEndpoint());
             replies = new Stream(node.getEndpoint(), Endpoint.forClients(site.id()));
+            target = hello.forwarded() ? cluster.getNode(hello.nodeId()) : node;
             requests.sendAction(this::acceptConnection);
         } else if (original instanceof Request.Write write) {
             cluster.notifyObservers(observer -> splitItems(write).forEach(observer::handleWriteSent));
         }
         Request filtered = cluster.getFilter()
                 .filterRequest(
-                        node.getId(), cluster.getProfile().forcesLastResort() ? toLastResort(original) : original);
+                        target.getId(), cluster.getProfile().forcesLastResort() ? toLastResort(original) : original);
         if (filtered != null) {
             Request request = cluster.getProfile().usesCodecs() ? Codecs.copyRequest(filtered) : filtered;
             requests.sendAction(() -> deliverRequest(original, request));
@@ -89,7 +94,7 @@ final class ClientConnection implements Connection {
         if (acceptingProcess != null) {
             acceptingProcess.runAction(protocol -> {
                 environment.traceMessage(() -> node + " <- client@" + site.name() + " " + request);
-                protocol.handleRequest(request, reply -> sendReply(original, reply));
+                protocol.forwardRequest(target.getId(), request, reply -> sendReply(original, reply));
             });
         }
     }
@@ -98,11 +103,11 @@ final class ClientConnection implements Connection {
         environment.traceMessage(() -> node + " -> client@" + site.name() + " " + original);
         if (request instanceof Request.Write write && original instanceof Reply.Done) {
             cluster.notifyObservers(
-                    observer -> splitItems(write).forEach(item -> observer.handleWriteAcknowledged(node, item)));
+                    observer -> splitItems(write).forEach(item -> observer.handleWriteAcknowledged(target, item)));
         } else if (original instanceof Reply.Failure failure) {
             environment.counters().incrementSum("reply", failure.code());
         }
-        Reply filtered = cluster.getFilter().filterReply(node.getId(), request, original);
+        Reply filtered = cluster.getFilter().filterReply(target.getId(), request, original);
         if (filtered != null) {
             Reply reply = cluster.getProfile().usesCodecs() ? Codecs.copyReply(filtered) : filtered;
             replies.sendAction(() -> listener.handleReply(reply));

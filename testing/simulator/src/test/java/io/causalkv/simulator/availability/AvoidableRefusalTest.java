@@ -112,22 +112,6 @@ class AvoidableRefusalTest {
         assertRefused(cluster.sendRequest(0, cluster.createPut(KEY)), ErrorCode.ISOLATED);
     }
 
-    /** See journal/bugs/client_reaches_no_replica.md. */
-    @Test
-    void isExpectedToFailToServeAClientThatReachesOnlyANodeWithoutAReplica() {
-        ScriptedCluster cluster = startWithSettledKey();
-        Scope clientSite = Scope.ofSites(List.of(ScriptedCluster.MAP.getSites().get(5)));
-        ScriptedCluster.Session session = cluster.openSession(5);
-        assertThat(session.getValue(KEY).value()).isNotNull();
-        LinkAction dropMessages = LinkAction.dropMessages(Scope.ofNodes(0, 1, 2), Direction.BOTH);
-        cluster.testbed.faults().scheduleFault(new Fault(dropMessages, clientSite, 0, OUTAGE_MICROS));
-        cluster.runFor(10 * SECOND);
-
-        assertThat(cluster.getDiagnostics(5).liveNodes().stream().toArray()).contains(0, 1, 2, 5);
-        assertThat(cluster.openSession(4).getValue(KEY).value()).isNotNull();
-        assertThat(session.getRefusal(KEY).code()).isEqualTo(ErrorCode.UNREACHABLE);
-    }
-
     /** See journal/bugs/restarted_survivor_refuses_site_reads.md. */
     @Test
     void isExpectedToFailToServeTheSiteSessionAfterARestartWithoutAQuorum() {
