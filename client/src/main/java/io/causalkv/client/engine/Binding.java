@@ -69,7 +69,9 @@ final class Binding {
     @Nullable
     Node findGateway() {
         NodeLink monitor = siteNodeIds.length == 0 ? null : getLink(monitorNodeId);
-        return monitor != null && getNodeHealth(monitor) == Health.AVAILABLE && !monitor.usesGateway() ? monitor.node : null;
+        return monitor != null && getNodeHealth(monitor) == Health.AVAILABLE && !monitor.usesGateway()
+                ? monitor.node
+                : null;
     }
 
     /** See {@link NodeLink#requestStateSince}. */

@@ -278,7 +278,9 @@ final class NodeLink {
         if (connection == null) {
             return;
         }
-        if (connection instanceof GatewayConnection gateway && gateway.probeDirectLink(nowMicros) && inFlightCount == 0) {
+        if (connection instanceof GatewayConnection gateway
+                && gateway.probeDirectLink(nowMicros)
+                && inFlightCount == 0) {
             closeConnection();
             timedOut = false;
             openConnection(nowMicros);
@@ -333,9 +335,10 @@ final class NodeLink {
         }
         idleDeadlineMicros = nowMicros + PROBE_IDLE_TIMEOUT_MICROS;
         if (!gatewayFailed) {
-        reconnectMicros = nowMicros
-                + dispatcher.applyJitter(cause.code().isRetryable() ? reconnectDelayMicros : REFUSED_RECONNECT_MICROS);
-        reconnectDelayMicros = Math.min(2 * reconnectDelayMicros, MAX_RECONNECT_MICROS);
+            reconnectMicros = nowMicros
+                    + dispatcher.applyJitter(
+                            cause.code().isRetryable() ? reconnectDelayMicros : REFUSED_RECONNECT_MICROS);
+            reconnectDelayMicros = Math.min(2 * reconnectDelayMicros, MAX_RECONNECT_MICROS);
         }
         List<Attempt> failed = inFlightCount == 0 ? List.of() : dispatcher.listAttempts(this);
         failed.forEach(this::removeAttempt);

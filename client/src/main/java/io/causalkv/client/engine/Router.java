@@ -179,7 +179,8 @@ final class Router {
                 .filter(member -> isCandidate(operation, member))
                 .map(member -> route.getLink(member.nodeId()))
                 .toList();
-        Node gateway = links.stream().anyMatch(link -> link.isUsable() && link.isAvailable()) ? null : route.findGateway();
+        Node gateway =
+                links.stream().anyMatch(link -> link.isUsable() && link.isAvailable()) ? null : route.findGateway();
         if (gateway == null
                 || !dispatcher.view.hasLiveNodes()
                 || !FeatureLevels.hasLevel5(dispatcher.getMap())

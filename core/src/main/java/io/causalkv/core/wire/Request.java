@@ -54,7 +54,15 @@ public sealed interface Request {
             this(id, wireVersion, clusterId, site, user, password, ANY_NODE, false);
         }
 
-        public Hello(long id, int wireVersion, int clusterId, String site, String user, String password, int nodeId, boolean administrative) {
+        public Hello(
+                long id,
+                int wireVersion,
+                int clusterId,
+                String site,
+                String user,
+                String password,
+                int nodeId,
+                boolean administrative) {
             this(id, wireVersion, clusterId, site, user, password, nodeId, administrative, false);
         }
 

@@ -16,7 +16,9 @@ public enum Lane {
                 || content instanceof PeerMessage.SiteSession) {
             return FRONTIER;
         }
-        return content instanceof PeerMessage.TransferChunk || content instanceof PeerMessage.RangeRequest || content instanceof PeerMessage.ForwardingMessage
+        return content instanceof PeerMessage.TransferChunk
+                        || content instanceof PeerMessage.RangeRequest
+                        || content instanceof PeerMessage.ForwardingMessage
                 ? TRANSFER
                 : REPLICATION;
     }

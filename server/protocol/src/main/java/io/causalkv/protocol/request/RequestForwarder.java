@@ -29,7 +29,12 @@ public final class RequestForwarder {
 
     /** Has none of the request's values, which may be large. */
     private record Forward(
-            int targetId, long requestId, boolean isPing, boolean isWrite, Consumer<Reply> onReply, long sentAtMicros) {}
+            int targetId,
+            long requestId,
+            boolean isPing,
+            boolean isWrite,
+            Consumer<Reply> onReply,
+            long sentAtMicros) {}
 
     private final LocalNode node;
     private final BiConsumer<Request, Consumer<Reply>> localHandler;

@@ -14,7 +14,6 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.site.SiteSession;
-import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
