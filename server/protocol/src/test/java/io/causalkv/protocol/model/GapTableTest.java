@@ -30,6 +30,26 @@ class GapTableTest {
     }
 
     @Test
+    void givesTheOriginsOfManyGapsSharedCapsBelowThoseGaps() {
+        List<GapTable.OriginGaps> gaps = IntStream.range(0, 250)
+                .mapToObj(origin -> {
+                    long maxLimit = 20_400_000 + 1000L * origin;
+                    var range = new GapTable.Range(origin, maxLimit, maxLimit, 31_000_000, false, 1);
+                    return new GapTable.OriginGaps(origin, 0, List.of(range));
+                })
+                .toList();
+
+        Context lowered = GapTable.EMPTY.uniteWith(gaps).getUnverifiedLimits().lowerFrontier(Context.of(0, 30_000_000));
+
+        assertThat(lowered.getCapCount()).isEqualTo(2);
+        assertThat(lowered.getLimit(250)).isEqualTo(30_000_000);
+        for (GapTable.OriginGaps originGaps : gaps) {
+            long maxLimit = originGaps.openRanges().getFirst().maxLimit();
+            assertThat(lowered.getLimit(originGaps.origin())).isBetween(maxLimit - 499_999, maxLimit);
+        }
+    }
+
+    @Test
     void dropsTheOldestSkippedRangeAndDoesNotAddItAgain() {
         List<GapTable.OriginGaps> additions = IntStream.rangeClosed(0, GapTable.MAX_SKIPPED_RANGE_COUNT)
                 .mapToObj(index -> createSkipped(index % 3, 20 + index))
