@@ -29,7 +29,7 @@ class NodeProcess:
         self.log_file.parent.mkdir(exist_ok=True)
         with open(self.log_file, "a") as log:
             process = subprocess.Popen([LAUNCHER, "node", "--config", self.node["config_file"]],
-                                       stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+                                       stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0)
         self.pid_file.write_text(str(process.pid))
 
     def is_running(self):
