@@ -17,6 +17,8 @@ USERS_PER_SITE_AND_KIND = 2
 KEYS_PER_USER = 64
 THINK_SECONDS = 0.1
 BACKUP_PAUSE_SECONDS = 5
+# Shorter than the outage, so that a backup which cannot finish reports the cause.
+BACKUP_RETRY_SECONDS = 15
 # The feed consumer and the final reads are at a site that does not fail.
 STABLE_SITE = "eu3"
 FEED_TIMEOUT_SECONDS = 30
@@ -148,8 +150,8 @@ class ClientRun:
         backups = []
         while (start_second := self.get_second()) < DURATION_SECONDS - BACKUP_PAUSE_SECONDS:
             with open(self.directory / "backup.log", "a") as log:
-                output = subprocess.run([LAUNCHER, "backup", "create", self.repository, "--json", *self.seed_options],
-                                        stdout=subprocess.PIPE, stderr=log).stdout
+                output = subprocess.run([LAUNCHER, "backup", "create", self.repository, "--retry-seconds", str(BACKUP_RETRY_SECONDS),
+                                         "--json", *self.seed_options], stdout=subprocess.PIPE, stderr=log).stdout
             result = json.loads(output)
             backups.append({"start_s": round(start_second, 1), "end_s": round(self.get_second(), 1),
                             "number": result.get("number"), "result": result})
