@@ -63,7 +63,7 @@ final class Reporter {
     @Nullable
     Holdings createLaggardReport() {
         live = false;
-        rejoiningUntilMicros = node.getMonotonicMicros() + node.getTimeoutMicros() * 3 / 2;
+        rejoiningUntilMicros = node.getMonotonicMicros() + getMaxHoldMicros();
         recordLags(Map.of());
         return FeatureLevels.hasLevel5(node.getMap()) ? Holdings.createForLaggard(node.id()) : null;
     }
@@ -95,7 +95,9 @@ final class Reporter {
         if (!live
                 && node.getMonotonicMicros() < rejoiningUntilMicros
                 && draft.nowMicros - ownComplete < node.getTimeoutMicros()) {
-            draft.timestamp = Math.min(draft.timestamp, frontier.getTimestamp());
+            // The holds of many former laggards overlap, so only a bound on the lag keeps the timestamp moving.
+            long heldTimestamp = Math.max(frontier.getTimestamp(), draft.nowMicros - getMaxHoldMicros());
+            draft.timestamp = Math.min(draft.timestamp, heldTimestamp);
         }
         // A node without a replica has no peers to compare with. Its time is needed only if no other node bounds the
         // timestamp.
@@ -115,6 +117,10 @@ final class Reporter {
                         frontier.containsLimits(hiddenLimits) ? Context.EMPTY : hiddenLimits),
                 boundsNothing ? Context.EMPTY : Context.of(0, draft.timestamp, draft.caps),
                 List.copyOf(draft.lags.values()));
+    }
+
+    private long getMaxHoldMicros() {
+        return node.getTimeoutMicros() * 3 / 2;
     }
 
     /** Returns whether two recent reports were much more than a round apart. */

@@ -55,6 +55,37 @@ final class LaggardTest {
         cluster.awaitConvergence();
     }
 
+    /** A node that was isolated holds the timestamp below the start of its reports, so it cannot rejoin before its hold ends. */
+    @Test
+    void advancesTheFrontierWhileLaggardsReturnInQuickSuccession() {
+        int laggardCount = 11;
+        List<List<Integer>> replicaSets = IntStream.range(0, laggardCount + 3)
+                .mapToObj(index -> List.of(3 * index, 3 * index + 1, 3 * index + 2))
+                .toList();
+        cluster = ScriptedCluster.startCluster(ScriptedCluster.createMap(replicaSets, 7), ProtocolConfig.DEFAULT);
+        cluster.runFor(3 * SECOND);
+        int[] laggardIds = IntStream.range(0, laggardCount).map(index -> 3 * index + index % 3).toArray();
+        // Two earlier slowdowns raise the backoff to 8 s, so that the nodes return after the isolation.
+        for (long periodMicros : List.of(7 * SECOND, 9 * SECOND)) {
+            slowDownDisks(900, 2 * SECOND, laggardIds);
+            cluster.runFor(periodMicros);
+        }
+        for (int index = 0; index < laggardCount; index++) {
+            slowDownDisks(900, 2 * SECOND + index * 700 * MILLISECOND, laggardIds[index]);
+        }
+        cluster.runFor(10 * SECOND);
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND).restrictToType(PeerMessage.SiteReport.class),
+                2 * SECOND,
+                IntStream.range(0, 3 * replicaSets.size()).toArray());
+        cluster.runFor(5 * SECOND);
+
+        runSamples(10 * SECOND, () -> assertThat(cluster.getFrontierLagMicros(3 * laggardCount + 1)).isLessThan(2 * SECOND));
+
+        assertThat(cluster.getCount("event.left_frontier")).isGreaterThanOrEqualTo(laggardCount);
+        cluster.awaitConvergence();
+    }
+
     @Test
     void leavesOutANodeThatStartsWithASlowDisk() {
         cluster.injectFault(NodeAction.POWER_LOSS, 2 * SECOND, 0);
