@@ -1,6 +1,9 @@
 package io.causalkv.cli;
 
+import io.causalkv.server.NodeMain;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
@@ -63,7 +66,18 @@ public final class CausalKvCommand {
     }
 
     public static void main(String[] arguments) {
-        System.exit(createRootCommandLine(true, arguments).execute(arguments));
+        System.exit(
+                isPlainNodeCommand(arguments)
+                        ? NodeMain.runNode(Path.of(arguments[2]), false)
+                        : createRootCommandLine(true, arguments).execute(arguments));
+    }
+
+    /** The parser would take a quarter of the time until a restarted node has its port, during which clients fail its writes. */
+    private static boolean isPlainNodeCommand(String[] arguments) {
+        return arguments.length == 3
+                && arguments[0].equals("node")
+                && arguments[1].equals("--config")
+                && Files.isRegularFile(Path.of(arguments[2]));
     }
 
     /** Returns the parser and executor for {@code arguments}; with none, that of all commands. Tests redirect its output. */

@@ -64,7 +64,9 @@ final class LaggardTest {
                 .toList();
         cluster = ScriptedCluster.startCluster(ScriptedCluster.createMap(replicaSets, 7), ProtocolConfig.DEFAULT);
         cluster.runFor(3 * SECOND);
-        int[] laggardIds = IntStream.range(0, laggardCount).map(index -> 3 * index + index % 3).toArray();
+        int[] laggardIds = IntStream.range(0, laggardCount)
+                .map(index -> 3 * index + index % 3)
+                .toArray();
         // Two earlier slowdowns raise the backoff to 8 s, so that the nodes return after the isolation.
         for (long periodMicros : List.of(7 * SECOND, 9 * SECOND)) {
             slowDownDisks(900, 2 * SECOND, laggardIds);
@@ -75,12 +77,16 @@ final class LaggardTest {
         }
         cluster.runFor(10 * SECOND);
         cluster.injectFault(
-                LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND).restrictToType(PeerMessage.SiteReport.class),
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND)
+                        .restrictToType(PeerMessage.SiteReport.class),
                 2 * SECOND,
                 IntStream.range(0, 3 * replicaSets.size()).toArray());
         cluster.runFor(5 * SECOND);
 
-        runSamples(10 * SECOND, () -> assertThat(cluster.getFrontierLagMicros(3 * laggardCount + 1)).isLessThan(2 * SECOND));
+        runSamples(
+                10 * SECOND,
+                () -> assertThat(cluster.getFrontierLagMicros(3 * laggardCount + 1))
+                        .isLessThan(2 * SECOND));
 
         assertThat(cluster.getCount("event.left_frontier")).isGreaterThanOrEqualTo(laggardCount);
         cluster.awaitConvergence();
