@@ -73,7 +73,7 @@ final class LaggardTest {
             cluster.runFor(periodMicros);
         }
         for (int index = 0; index < laggardCount; index++) {
-            slowDownDisks(900, 2 * SECOND + index * 700 * MILLISECOND, laggardIds[index]);
+            slowDownDisks(900, 2 * SECOND + 700 * MILLISECOND * index, laggardIds[index]);
         }
         cluster.runFor(10 * SECOND);
         cluster.injectFault(
