@@ -426,7 +426,7 @@ expiry of feed cursors, the Python package under faults, and whether a transacti
 
 | promise | check |
 | --- | --- |
-| P1 on a disk with a volatile cache | `power_loss.py`: each data and state directory is ext4 on a loop device, whose image reverts unflushed blocks at the cut. In half of the episodes the third replica is cut off first and one of the other two disks is replaced, so one disk must have every write |
+| P1 on a disk with a volatile cache | `power_loss.py`: each data and state directory is ext4 or XFS on a loop device, whose image reverts unflushed blocks at the cut. In half of the episodes the third replica is cut off first and one of the other two disks is replaced, so one disk must have every write |
 | a backup is a causal cut with all earlier writes, and keeps expiries | `backups.py`: each session writes its own keys in one chain, so a cut must equal a prefix of every chain, and be closed under the reads between chains. Two replicas down, a killed command, two commands, a stalled store, a move, a concurrent prune, purged tombstones |
 | a transaction needs all replicas but one, and no more | `TransactionOutcomeChecker` |
 | a lock with an expiry has one holder; the reply to `PERSIST` is final | `expiry.py` |

@@ -1,4 +1,7 @@
-"""Checks P1 on ext4 over disks that lose unflushed blocks. Arguments: a seed, and the seconds of faults. Needs root and python3-fusepy."""
+"""Checks P1 on disks that lose unflushed blocks. Arguments: a seed, the seconds of faults, and ext4 or xfs.
+
+It needs root and python3-fusepy.
+"""
 
 import contextlib
 import os
@@ -23,14 +26,17 @@ default_keyspace: {replicas: 3}
 round_trip_ms: {a: {b: 2, c: 4}, b: {c: 6}}
 """
 SITES = ("a", "b", "c")
-VOLUME_BYTES = {"data": 2 << 30, "started": 32 << 20}
+VOLUME_BYTES = {"data": 2 << 30, "started": 320 << 20}
+FORMAT_COMMANDS = {"ext4": ["mkfs.ext4", "-qF", "-b4096", "-Jsize=4", "-Enodiscard"], "xfs": ["mkfs.xfs", "-qfK", "-ssize=4096"]}
+# With a long commit interval, only an fsync makes metadata durable.
+MOUNT_OPTIONS = {"ext4": "loop,noinit_itable,commit=300", "xfs": "loop"}
 
 
 class Volumes:
     """Each node's data directory and state directory, on a disk of its own."""
 
-    def __init__(self, cluster, exit_stack):
-        self.cluster, self.disk_directory = cluster, cluster.directory / "disks"
+    def __init__(self, cluster, file_system, exit_stack):
+        self.cluster, self.file_system, self.disk_directory = cluster, file_system, cluster.directory / "disks"
         image_directory = cluster.directory / "images"
         self.disk_directory.mkdir()
         image_directory.mkdir()
@@ -59,17 +65,18 @@ class Volumes:
         return self.cluster.directory / f"cluster/nodes/{site}-0" / volume
 
     def format_volume(self, site, volume):
-        subprocess.run(["mkfs.ext4", "-qF", "-b4096", "-Jsize=4", "-Enodiscard", self.disk_directory / f"{site}-{volume}"], check=True)
+        subprocess.run([*FORMAT_COMMANDS[self.file_system], self.disk_directory / f"{site}-{volume}"], check=True)
 
     def mount_volume(self, site, volume):
-        subprocess.run(["mount", "-oloop,noinit_itable", self.disk_directory / f"{site}-{volume}", self.get_mount_point(site, volume)],
-                       check=True)
+        subprocess.run(["mount", "-o", MOUNT_OPTIONS[self.file_system], self.disk_directory / f"{site}-{volume}",
+                        self.get_mount_point(site, volume)], check=True)
 
     def cut_power(self, name_prefix, process_ids, replaced_site):
         """Cuts the power of the sites that start with name_prefix. They stay down until a heal, and replaced_site gets a new data disk."""
         sites = [site for site in SITES if site.startswith(name_prefix)]
         control_file = self.disk_directory / f"power-{name_prefix}"
-        os.truncate(control_file, 0)
+        # A large flush is part of a checkpoint or a compaction.
+        os.truncate(control_file, random.choice([0, 8, 200]))
         wait_until(control_file.read_text, interval=0.001)
         for process_id in process_ids:
             os.kill(process_id, signal.SIGKILL)
@@ -121,7 +128,7 @@ def run_episode(cluster, volumes, generator):
 def main():
     generator = random.Random(int(sys.argv[1]))
     with Cluster(TOPOLOGY) as cluster, contextlib.ExitStack() as exit_stack:
-        volumes = Volumes(cluster, exit_stack)
+        volumes = Volumes(cluster, sys.argv[3], exit_stack)
         stop_event = threading.Event()
         exit_stack.callback(stop_event.set)
         threading.Thread(target=write_filler, args=(cluster, stop_event)).start()

@@ -1,8 +1,9 @@
 """A FUSE file system of disk images with volatile write caches. Arguments: the directory of the images, and the mount point.
 
-A loop device turns each cache flush into an fsync of its image. Truncating the file `power-NAME` cuts the power of all images whose
-name starts with NAME, at their next flush of a data disk: their I/O fails, and each unflushed block keeps either its old or its new
-contents. Reading `power-NAME` returns the number of reverted blocks, or nothing before the cut. Removing it restores the power.
+A loop device turns each cache flush into an fsync of its image. Truncating the file `power-NAME` to a length of N cuts the power of all
+images whose name starts with NAME, when one of their data disks next flushes over N blocks. Their I/O then fails, and each unflushed block
+keeps either its old or its new contents. Reading `power-NAME` returns the number of reverted blocks, or nothing before the cut.
+Removing it restores the power.
 """
 
 import errno
@@ -36,7 +37,7 @@ class Disk:
 class VolatileDisks(fusepy.Operations):
     def __init__(self, image_directory):
         self.disks = {f"/{path.name}": Disk(path) for path in image_directory.iterdir()}
-        self.disks_to_cut = []
+        self.disks_to_cut, self.max_block_count = [], 0
 
     def get_disk(self, path):
         if not self.disks[path].has_power:
@@ -65,13 +66,13 @@ class VolatileDisks(fusepy.Operations):
         return os.pwrite(disk.descriptor, data, offset)
 
     def fsync(self, path, is_data_only, handle):
-        if path.endswith("data") and self.disks[path] in self.disks_to_cut and self.disks[path].flushed_blocks:
+        if path.endswith("data") and self.disks[path] in self.disks_to_cut and len(self.disks[path].flushed_blocks) > self.max_block_count:
             while self.disks_to_cut:
                 self.disks_to_cut.pop().cut_power()
         self.get_disk(path).flushed_blocks.clear()
 
     def truncate(self, path, length, handle=None):
-        self.disks_to_cut = self.select_disks(path)
+        self.disks_to_cut, self.max_block_count = self.select_disks(path), length
 
     def unlink(self, path):
         for disk in self.select_disks(path):
