@@ -12,9 +12,12 @@ get_aot_cache_file() {
 
 # Runs the JVM that sizes a node, with the JDK $1, the installation $2, the library directory $3, the configuration file
 # $4 and further JVM options. It precedes every start, and has a small cache of its own because the node's loads slowly.
+# Of the user's JVM options it takes only the processor count, since the others can conflict with its small heap.
 run_node_sizing() {
+  local processor_options
+  mapfile -t processor_options < <(grep -oE -- '-XX:ActiveProcessorCount=[0-9]+' <<<"${JAVA_TOOL_OPTIONS:-} ${JDK_JAVA_OPTIONS:-} ${CAUSALKV_JAVA_OPTS:-}")
   env -u JAVA_TOOL_OPTIONS -u JDK_JAVA_OPTIONS "$1/bin/java" "@$2/bin/jvm.options" -XX:+UseSerialGC -Xmx128m -XX:TieredStopAtLevel=1 -XX:-UsePerfData "${@:5}" \
-    -cp "$3/*" io.causalkv.server.NodeJvmOptions "$4" </dev/null
+    "${processor_options[@]}" -cp "$3/*" io.causalkv.server.NodeJvmOptions "$4" </dev/null
 }
 
 # Creates the cache $3 with the JDK $1 and the options in the installation $2, unless it exists or its directory is
