@@ -103,6 +103,7 @@ The first two scripts did not: an isolated origin aborts its delete, and after a
 | Purge once `purgeHorizon + maxVersionAge` has reached the time at which all replicas had decided the tombstone (on paper) | No delay, but a removed node's proof, a remount and the check for outdated sources compare with the horizon itself |
 | **Purge once the horizon itself has reached that time** (`ResubmissionBarrier.advancePurgeLimit`) | Chosen. No format changes, and a purged tombstone supersedes only versions whose write time is below the horizon |
 
+An oracle check of that invariant failed none of 200 `TRANSACTIONS` seeds, with or without the rule, and was not kept: only the script reaches the case.
 By reading, a purge is later by the lag of the streams and one sampling interval of 1 s. The samples are in memory, so after a restart a node purges nothing for the maximum version age, or until a hold ends.
 
 `DISK_LOSSES` 650001048 failed in the oracle, which accepted a merge's tombstone only after a purged delete. That put had expired 1.2 s below the purge horizon, so no write was lost. The oracle now also accepts it after the purge of an expired put.

@@ -109,3 +109,14 @@ Six seeds with such a refusal were traced. Each needs three or more faults:
 | `SITE_SESSION` 11 | The frontier was 80 ms above an image, and both other members had rebooted. The oracle now accepts this |
 | `DISK_LOSSES` 610000390 | A range was published while a member ran without its volume, which then returned with writes above the range's end |
 | `TRANSACTIONS` 192, `VOLUME_FAULTS` 630000286 | After three or more time origins, the replica had not logged the token's origin, and the gap that its stamp names had closed (the second is inferred) |
+
+Five more were found in 4,000 seeds of `VOLUME_FAULTS`, at 3a920b6f and 2ead80b5. In each, the shard's members had restarted at least four times, and cluster time had restarted at least twice.
+No rule was changed, since each trace points to another cause.
+
+| seed | cause |
+| --- | --- |
+| 4120000677 | A node that had just started stamped the site's past with the new clock epoch before it had logged the gap, which is the stamp of a lost period. Leaving the epoch out whenever the past is above the frontier would drop true evidence (on paper) |
+| 4120001371 | A member was wiped while the other two rebooted with different clock epochs. The token's limit for one of them was inside its range (inferred) |
+| 4120001835 | Cluster time restarted below the end of an existing range, so later limits were inside it (inferred) |
+| 4120002202 | A cap 1 µs above the start of a wiped member's range, which a later range explains, gave the session a shard dot inside the first |
+| 4120002646 | A token from an earlier clock epoch, after all three members had restarted and one was wiped. Not traced further |
