@@ -60,7 +60,7 @@ An attempt is late from 50 ms after the last proof of presence of a closed socke
 The first form counted a reply as accepted while it still waited in the node's own buffer, and so missed the original case.
 
 An attempt that is already on its way to a replica, or in its log, stays concurrent with a transaction and is ordered after it. No node knows both that its client has left and that no other copy was acknowledged.
-Without a quorum for transactions, a client that may still wait writes unchecked, since its key must stay writable.
+Without a quorum for transactions, the write of a client that may still wait is checked by a plain read, since its key must stay writable. Unchecked, it replaced 25 of 25 results in an audit.
 
 ## What remains
 

@@ -3,8 +3,10 @@ package io.causalkv.resp;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
+import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.Version;
 import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Transaction;
 import java.util.List;
@@ -89,13 +91,26 @@ final class LateWriteCheck {
                                     onDone.run();
                                 },
                                 failure -> {
-                                    hasPassed &= allowsUncheckedWrite(failure);
-                                    onDone.run();
+                                    if (allowsPlainRead(failure)) {
+                                        checkVisibleVersion(key, maxBaseTimestamp, maxRevision, onDone);
+                                    } else {
+                                        hasPassed = false;
+                                        onDone.run();
+                                    }
                                 }));
     }
 
+    private void checkVisibleVersion(Key key, long maxBaseTimestamp, long maxRevision, Runnable onDone) {
+        Consumer<ReadResult> onRow = row -> {
+            Version version = row.version();
+            hasPassed &= version == null || version.timestamp() > maxBaseTimestamp || version.revision() <= maxRevision;
+            onDone.run();
+        };
+        execution.getEngine().getUncachedValue(new SessionState(), key, execution.handleWith(onRow, _ -> onDone.run()));
+    }
+
     /** A key stays writable without a quorum for transactions, unless its client has closed and accepted no reply since. */
-    private boolean allowsUncheckedWrite(Failure failure) {
+    private boolean allowsPlainRead(Failure failure) {
         return failure.code() == ErrorCode.NOT_ENOUGH_REPLICAS
                 && (execution.findCallTime() != null || presence.mayAwaitReply());
     }
