@@ -30,6 +30,8 @@ final class VolatileCounterFile implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(VolatileCounterFile.class);
     private static final Set<PosixFilePermission> OWNER_PERMISSIONS = PosixFilePermissions.fromString("rwx------");
 
+    private final ByteBuffer buffer = CounterBlock.allocateBlock();
+
     /** Null if shared memory is unavailable, or a write has failed. */
     private @Nullable Path file;
 
@@ -65,13 +67,14 @@ final class VolatileCounterFile implements AutoCloseable {
             return;
         }
         try {
-            ByteBuffer bytes = block.encodeBlock();
+            ByteBuffer bytes = block.encodeBlock(buffer);
             if (channel == null) {
                 var contents = new byte[bytes.remaining()];
                 bytes.get(contents);
                 Disk.replaceFile(file, contents);
                 channel = FileChannel.open(file, StandardOpenOption.WRITE);
             }
+            bytes.limit(CounterBlock.ENCODED_BYTES);
             while (bytes.hasRemaining()) {
                 channel.write(bytes, bytes.position());
             }
