@@ -133,11 +133,14 @@ class LateWriteTest {
         Thread.sleep(200);
         String time = TestClusters.runUntilSuccess(port, "SESSION TIME").substring(1);
         TestClusters.runUntilSuccess(port, "SET minority 2 XX");
-        TestClusters.waitUntil(() -> TestClusters.runUntilSuccess(otherPort, "SESSION RESET", "GET minority").equals("2"));
+        TestClusters.waitUntil(() -> TestClusters.runUntilSuccess(otherPort, "SESSION RESET", "GET minority")
+                .equals("2"));
         List<Fault> pause = List.of(Fault.of(FaultAction.PAUSE, "site:c"), Fault.of(FaultAction.PAUSE, "site:d"));
         cluster.injectFaults(pause);
         try (var client = new RawClient(port)) {
-            TestClusters.waitUntil(() -> client.runPipeline(List.of("SESSION RESET", "INCRBY minority-probe 0")).getLast().startsWith("-NOT_ENOUGH_REPLICAS"));
+            TestClusters.waitUntil(() -> client.runPipeline(List.of("SESSION RESET", "INCRBY minority-probe 0"))
+                    .getLast()
+                    .startsWith("-NOT_ENOUGH_REPLICAS"));
 
             assertThat(runSet(client, time, "minority")).contains("-VERSION_EXPIRED");
             assertThat(runSet(client, time, "minority-untouched")).contains("+OK");

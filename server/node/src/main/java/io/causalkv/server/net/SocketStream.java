@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,13 @@ public final class SocketStream extends ChannelInboundHandlerAdapter implements 
 
     @Override
     public void writeChunk(ByteBuf chunk) {
+        if (trySendDirectly(chunk)) {
+            chunk.release();
+            listenerCallDepth++;
+            listener.handleSent();
+            listenerCallDepth--;
+            return;
+        }
         int memoryBytes = chunk.capacity();
         unsentBytes += memoryBytes;
         listenerCallDepth++;
@@ -123,6 +132,31 @@ public final class SocketStream extends ChannelInboundHandlerAdapter implements 
         }
         close();
         reportClose();
+    }
+
+    /**
+     * Sends as much of {@code chunk} as the socket takes, unless earlier output waits or the pipeline encrypts, and returns whether that
+     * was all. Netty's queue and promise cost a quarter as much as the system call.
+     */
+    private boolean trySendDirectly(ByteBuf chunk) {
+        if (!(channel instanceof EpollSocketChannel epollChannel)
+                || !(epollChannel.fd() instanceof Socket socket)
+                || !chunk.hasMemoryAddress()
+                || channel.pipeline().first() != this
+                || !channel.isActive()) {
+            return false;
+        }
+        ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
+        if (queue == null || queue.totalPendingWriteBytes() > 0) {
+            return false;
+        }
+        try {
+            chunk.skipBytes(socket.sendAddress(chunk.memoryAddress(), chunk.readerIndex(), chunk.writerIndex()));
+        } catch (IOException e) {
+            // Netty's own write fails too, and closes the channel.
+            return false;
+        }
+        return !chunk.isReadable();
     }
 
     /** Inside a call by the listener, leaves the report to {@link #channelInactive}, which is a task of its own. */
