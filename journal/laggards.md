@@ -129,6 +129,8 @@ not ready, bounds nothing and coordinates no write. It still follows and acknowl
 | the node leaves | Most of its peers, and at least two, have been delayed for 1 s. Half a second suffices if all other live members of one shard, and at least two, are delayed by 0.75 s |
 | it returns | It has not been slow for a backoff of 2 s, which doubles up to 16 s if it is slow again within a minute |
 
+On its return it holds the timestamp until its cap has reached it, for at most 1.5 s, and [never more than 1.5 s behind the present](thousand-nodes.md#the-holds-of-returning-laggards).
+
 A disk that takes 250 ms a write makes a laggard. Above about 400 ms, its acknowledgments miss the failure timeout. If its shard has at most one other replica in F, it therefore
 coordinates the writes that this replica refuses, and adds the time of its own log, up to 3 s, to their timeout.
 It sends a status with every batch, so that a peer that has restarted waits for at most two.

@@ -373,6 +373,7 @@ A seed draws its kind by weight. The kinds on request run only with `--scenario`
 | `HIDDEN_ROLLBACK` | on request | A node returns with an old disk while all nodes that followed its stream are down. Half of the seeds cap the member that acknowledged, and some restart all other nodes. |
 | `REPEATED_DAMAGE` | on request | Rounds of damaged blocks, logs and checkpoints and of lost or old disks, while replicas catch up, imports run and the topology changes. |
 | `AGED_CLUSTER` | on request | Ids after as many replacements as nodes, 2% of the nodes dead, a restart every 10 s and a pause every second; then both large groups fail, and all nodes restart. |
+| `ROUTINE_FAILURES` | on request | On the 12 reference sites, 1% of the nodes are dead and half as many slow; both large groups reboot, and return a minute apart. It always has transactions, users without a token, a feed and backups. |
 | `LARGE_CLUSTER` | on request | On the 12 reference sites, 1% of the nodes go down, and later both large groups. |
 
 Outside the outages, protocol events also trigger faults (`FaultTrigger`): a split, each change of a member's role, a

@@ -29,3 +29,78 @@ A node takes 0.14 cores and 550 MB here, so the machine cannot hold 1,008, and 2
 **On 1,008 node processes, about eight to a machine, does the run have no violation, at most 1 avoidable refusal in 100,000, and convergence proved in 30 s, and does a backup succeed meanwhile?**
 
 Machines of two cores were saturated by eight nodes and their tunnel, so these have four: 120 for the nodes, and eight for the clients and the object store. A rehearsal on a few machines comes first.
+
+## What grew with the node count
+
+### A cap for each rebooted node
+
+The first seed of `simulate --scenario ROUTINE_FAILURES --nodes 1008` failed one second after the first heal, with a token of 4,635 bytes. While F is inside an origin's gap,
+`lowerFrontier` keeps that origin at the gap's `maxLimit`, which is its last position before the power loss. Those differ by microseconds, so 234 nodes had a cap each, and
+the operand of a merged token had them again. With 24 rebooted nodes nobody had noticed.
+
+| option | why not |
+| --- | --- |
+| keep the origin's previous limit | A restarted node has none, and would still get 234 caps |
+| merge caps within 0.5 s, as an aggregator does | The result depends on which gaps a node knows, so the union of successive frontiers has many caps again |
+| **round down to 0.5 s, if more than eight origins are affected** | chosen. With fewer, nothing changes |
+
+The same seed then passed (114 simulated seconds in 13 minutes), with tokens of at most 1,095 bytes and 197 at p99. By reasoning, one case got worse: if over eight nodes fail again
+within a second of opening their gaps, the frontiers of the others can differ by up to 0.5 s for those origins until they return.
+
+### The holds of returning laggards
+
+In run 1 below, the frontier's timestamp stood still from about second 68 to 81.5, and Redis writes without a token timed out at all sites. Some 150 nodes had become laggards on saturated machines.
+Each holds the timestamp for up to 1.5 s when it returns, and the logs show returns in every such interval until second 80.0. A node that had been isolated after the
+timestamp stopped could not rejoin either, so it used its whole hold. A hold now stays within 1.5 s of the present.
+
+Two attempts to reproduce this failed: in the simulator a hold ends within a round trip, and an isolation lets all backoffs expire together. It needs backoffs that outlast an isolation
+(`LaggardTest.advancesTheFrontierWhileLaggardsReturnInQuickSuccession`, which has a lag of over 5 s without the change).
+
+### The gap table
+
+The first heal opens about 1,260 gaps, and every node learns of all. Each change sorted the whole table several times, twice a tick. It is now updated incrementally. We expected that to remove the survivors' peak of CPU time after a heal.
+**It did not:** their median machine went from 42% to 90% in both runs, although for about 6 s instead of 10. The rest is probably the JIT compiler, since those paths had never run; that was not profiled.
+
+### The start of a node
+
+Clients fail a write at once while all but one of its replicas refuse connections, and `bench` counts that as avoidable from 3 s after the heal. With the map of 1,008 nodes, a node took 1.35 CPU seconds to open its port.
+Skipping the command line's parser made that 1.19 (medians of six alternating starts). Opening the port before the classes are preloaded would gain about 0.2 s more, and the JVM that sizes the node takes 0.4 s; neither was changed.
+
+### Two findings of the simulator at 96 nodes
+
+- Seeds 0 and 1: a transaction is refused while one member is down and another has rebooted since. That is rule C8, and the oracle had excused only a reboot just before the outage. Between the two heals it applies to every shard with a member in each group.
+- Seed 2: a transaction without a receipt went to a node that had been dead for 4 s, and failed as indeterminate. By its trace, the nearly idle client had not refreshed its set of live nodes. It was not changed.
+
+## Separate machines
+
+Virtual machines in one data center; the nodes emulated the WAN, and every packet passed through a user-space tunnel on the machine's own cores. The nodes had default settings. The load was 12,000 ops/s from six generators,
+100 purchases a second, 48 Redis users, one feed consumer, and one backup after another to SeaweedFS.
+
+A power loss is SIGSTOP, and at the heal SIGKILL and a start without the evidence of the earlier boot. Unsynced writes are not dropped; [an earlier run](scale.md#real-power-loss) did that.
+
+A rehearsal had 96 nodes on 12 machines of four cores, at 2,000 ops/s: no violation, 209 avoidable refusals in 344,000 operations, and convergence proved after 27.6 s. It took no backup, because the bucket did not exist.
+Eight JVMs that start at once saturated such a machine for 20 s. The 50 machines that reboot therefore got eight cores, and the other 70 four. The script had also given each node a session of its own, in which the kernel's
+automatic scheduling groups cancel the compiler threads' low priority.
+
+| | run 1 | run 2 |
+| --- | --- | --- |
+| code | with the shared caps | and the three later changes |
+| violations in the Java clients' history | **lost**: we released the machines without noticing that the report was too large to copy | 0 in 2.07 million operations |
+| violations of Redis users, the mirror and the backups | 0 | **lost**: their check had not ended when we copied the results |
+| avoidable refusals | | **736** |
+| convergence proved after | | 24.3 s |
+| last catch-up after the last heal | 20.4 s | 16.9 s |
+| first log line after the first heal: median; last | 2.9 s; 7.4 s | 2.2 s; 5.6 s |
+| rebooted nodes in the frontier: median; 90th percentile | 10.9 s; 26.7 s | 7.6 s; 12.6 s |
+| `isolated` events; takeovers | 676; 93 | 107; 54 |
+| visibility p99; maximum | the frontier stopped for 13 s | 2.0 s; 3.2 s |
+| token p50; p99; maximum | | 79; 355; 1,575 B |
+| backups, in seconds of the run | 0 to 29, 34 to 147, 152 to 160 | |
+
+The two runs had different machines, so no difference can be assigned to one change.
+
+- **The hypervisor took 50 to 70% of the time of a few machines throughout.** In run 2, two such machines had 84 of the laggard events, so the cluster had some 17 more slow nodes than the workload states. `bench` counts their shards as writable.
+- Of the 736 refusals, 4 came before the outage, 48 during it, 63 while the first group opened its ports, 595 between the heals, and 26 after the last.
+- In both runs, over 100 healthy nodes left the frontier 13 s after the first heal, after a silence of about 1.2 s. In run 2 the machines were less busy during it, with no more I/O wait or steal. The cause is unknown; the tunnel is a suspect.
+- A node's first backup takes about 1.5 CPU seconds, so the first one saturated the machines of four cores for 5 to 8 s.
+- The first group's sites refused Redis writes without a token until 22 s after the last heal. That is [the known refusal](bugs/rebooted_site_refuses_session.md), and with a thousand nodes its condition nearly always holds.

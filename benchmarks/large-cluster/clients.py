@@ -19,6 +19,7 @@ THINK_SECONDS = 0.1
 BACKUP_PAUSE_SECONDS = 5
 # Shorter than the outage, so that a backup which cannot finish reports the cause.
 BACKUP_RETRY_SECONDS = 15
+EXPORT_THREAD_COUNT = 4
 # The feed consumer and the final reads are at a site that does not fail.
 STABLE_SITE = "eu3"
 FEED_TIMEOUT_SECONDS = 30
@@ -135,9 +136,9 @@ class ClientRun:
         (self.directory / "redis-errors.json").write_text(json.dumps({user.key_prefix: user.errors for user in self.users}))
         violations = [violation for user in self.users for violation in user.violations]
         violations += self.list_missing_writes("the cluster", values_by_key, float("inf")) + feed_violations
-        for backup in backups:
-            if backup["number"] is not None:
-                violations += self.check_backup(backup)
+        with ThreadPoolExecutor(EXPORT_THREAD_COUNT) as executor:
+            for missing_writes in executor.map(self.check_backup, [backup for backup in backups if backup["number"] is not None]):
+                violations += missing_writes
         return {
             "violations": violations,
             "redis": {kind: self.summarize_users([user for user in self.users if user.kind == kind]) for kind in ("token", "site_session")},
