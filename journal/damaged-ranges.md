@@ -153,3 +153,11 @@ every intact row. It refuses the key ranges below until a peer has [supplied the
 | the identity file and its copy | Refuses to start, and prints the lines that the file should have | |
 
 A repair needs free space for one table, usually 256 MiB at most. Rows that the node still has are not written again.
+
+## Deferred rows of different origins
+
+`HIDDEN_ROLLBACK` seed 4130018134 at 2ead80b5 reports a whole shard as lost although two disks are intact. One member was cut off, a second returned with an old disk, and the third restarted after the other two had caught up from each other.
+Each intact member then had deferred rows. One lacked positions of two origins, and the other lacked 1 µs of the third origin, so together they had every write.
+`MissingRows.findCommonRanges` compares one side's floors with all of the other's bounds, including those of origins in which the other lacks nothing, and so each refused to supply the other.
+
+Not built: skip those origins in that comparison. By reading, `accept-loss` merges the rows and loses none.
