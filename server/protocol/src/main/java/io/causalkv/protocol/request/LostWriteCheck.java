@@ -13,6 +13,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.model.GapTable;
 import io.causalkv.protocol.model.GapTable.OriginRange;
+import io.causalkv.protocol.model.UnverifiedLimits;
 import io.causalkv.protocol.state.DurableState;
 import java.util.Comparator;
 import java.util.List;
@@ -47,7 +48,7 @@ final class LostWriteCheck {
         this.context = context;
         GapTable gaps = state.getGaps();
         boolean isCurrent = context.getProvenance().equals(current);
-        skippedEvidence = !isCurrent || mayHaveSkippedPosition(context, gaps)
+        skippedEvidence = mayHaveSkippedPosition(context, gaps) || (!isCurrent && mayHaveSkippedOperand(context, gaps))
                 ? collectEvidence(gaps.getSkippedRanges(), this::findEvidence)
                 : List.of();
         openEvidence = isCurrent || !gaps.getUnverifiedLimits().hasTimeRestart()
@@ -114,6 +115,14 @@ final class LostWriteCheck {
                                 && context.getDot(0).position()
                                         < skipped.getLast().range().end())
                         || gaps.getUnverifiedLimits().mayContainLimit(context));
+    }
+
+    /** After a reboot every session has an outdated stamp, and nearly all are ruled out here. */
+    private static boolean mayHaveSkippedOperand(Context context, GapTable gaps) {
+        UnverifiedLimits unverified = gaps.getUnverifiedLimits();
+        List<Provenance.Operand> operands = context.getProvenance().operands();
+        return unverified.hasSkippedTimeRestart()
+                || (!operands.isEmpty() && operands.stream().anyMatch(operand -> unverified.mayContainLimit(operand.limits())));
     }
 
     private static List<Evidence> collectEvidence(

@@ -1,0 +1,93 @@
+package io.causalkv.protocol.model;
+
+import io.causalkv.core.context.Cap;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.protocol.model.GapTable.OriginRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Maps a limit to the origins for which it {@link GapTable.Range#mayCoverLostWrite may cover a lost write}. Testing a context takes one
+ * binary search for each of its limits, whatever the number of ranges. Immutable.
+ */
+final class OriginIntervals {
+    /** From {@code start} to {@code end}, exclusive. */
+    private record Interval(int origin, long start, long end) {}
+
+    /** {@code delta} is 1 at the start of an interval, and -1 at its end. */
+    private record Boundary(long position, int origin, int delta) {}
+
+    /** The distinct positions at which the set of origins may change, ascending. */
+    private final long[] positions;
+
+    /** The set from the position with the same index until the next. */
+    private final List<NodeSet> originSets = new ArrayList<>();
+
+    OriginIntervals(List<OriginRange> ranges) {
+        var boundaries = new ArrayList<Boundary>();
+        for (Interval interval : mergeRanges(ranges)) {
+            boundaries.add(new Boundary(interval.start, interval.origin, 1));
+            boundaries.add(new Boundary(interval.end, interval.origin, -1));
+        }
+        boundaries.sort(Comparator.comparingLong(Boundary::position));
+        long[] distinctPositions = new long[boundaries.size()];
+        var countsByOrigin = new HashMap<Integer, Integer>();
+        var origins = new BitSet();
+        for (int index = 0; index < boundaries.size(); index++) {
+            Boundary boundary = boundaries.get(index);
+            origins.set(boundary.origin, countsByOrigin.merge(boundary.origin, boundary.delta, Integer::sum) > 0);
+            if (index + 1 == boundaries.size() || boundaries.get(index + 1).position > boundary.position) {
+                distinctPositions[originSets.size()] = boundary.position;
+                originSets.add(NodeSet.copyOf(origins));
+            }
+        }
+        positions = Arrays.copyOf(distinctPositions, originSets.size());
+    }
+
+    /** Returns whether the limit of some origin in {@code context} is inside an interval of that origin. */
+    boolean containsLimitOf(Context context) {
+        if (positions.length == 0) {
+            return false;
+        }
+        for (int index = 0; index < context.getCapCount(); index++) {
+            Cap cap = context.getCap(index);
+            if (findOrigins(cap.position()).intersects(cap.origins())) {
+                return true;
+            }
+        }
+        NodeSet origins = findOrigins(context.getTimestamp());
+        return !origins.isEmpty() && !context.getCappedOrigins().containsAll(origins);
+    }
+
+    private NodeSet findOrigins(long limit) {
+        int index = Arrays.binarySearch(positions, limit);
+        int floorIndex = index >= 0 ? index : -index - 2;
+        return floorIndex < 0 ? NodeSet.EMPTY : originSets.get(floorIndex);
+    }
+
+    /** A reboot leaves an origin one range in each of its shards. They overlap, and become one interval. */
+    private static List<Interval> mergeRanges(List<OriginRange> ranges) {
+        var intervals = new ArrayList<Interval>();
+        Map<Integer, Interval> lastByOrigin = new HashMap<>();
+        for (OriginRange entry : ranges) {
+            long start = entry.range().maxLimit() + 1;
+            long end = entry.range().rolledBack() ? Long.MAX_VALUE : entry.range().end();
+            Interval last = lastByOrigin.get(entry.origin());
+            if (last != null && start <= last.end && last.start <= end) {
+                start = Math.min(start, last.start);
+                end = Math.max(end, last.end);
+            } else if (last != null) {
+                intervals.add(last);
+            }
+            lastByOrigin.put(entry.origin(), new Interval(entry.origin(), start, end));
+        }
+        intervals.addAll(lastByOrigin.values());
+        return intervals;
+    }
+}
