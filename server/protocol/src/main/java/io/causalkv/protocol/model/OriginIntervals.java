@@ -77,7 +77,8 @@ final class OriginIntervals {
         Map<Integer, Interval> lastByOrigin = new HashMap<>();
         for (OriginRange entry : ranges) {
             long start = entry.range().maxLimit() + 1;
-            long end = entry.range().rolledBack() ? Long.MAX_VALUE : entry.range().end();
+            long end =
+                    entry.range().rolledBack() ? Long.MAX_VALUE : entry.range().end();
             Interval last = lastByOrigin.get(entry.origin());
             if (last != null && start <= last.end && last.start <= end) {
                 start = Math.min(start, last.start);

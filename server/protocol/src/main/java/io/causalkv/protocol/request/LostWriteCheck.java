@@ -122,7 +122,8 @@ final class LostWriteCheck {
         UnverifiedLimits unverified = gaps.getUnverifiedLimits();
         List<Provenance.Operand> operands = context.getProvenance().operands();
         return unverified.hasSkippedTimeRestart()
-                || (!operands.isEmpty() && operands.stream().anyMatch(operand -> unverified.mayContainLimit(operand.limits())));
+                || (!operands.isEmpty()
+                        && operands.stream().anyMatch(operand -> unverified.mayContainLimit(operand.limits())));
     }
 
     private static List<Evidence> collectEvidence(

@@ -20,22 +20,30 @@ class OriginIntervalsTest {
     @Test
     void agreesWithATestOfEachRange() {
         for (int round = 0; round < 20_000; round++) {
-            List<OriginRange> ranges = Stream.generate(this::createRange).limit(random.nextInt(7)).toList();
+            List<OriginRange> ranges =
+                    Stream.generate(this::createRange).limit(random.nextInt(7)).toList();
             Context context = createContext();
-            boolean expected = ranges.stream().anyMatch(entry -> entry.range().mayCoverLostWrite(context.getLimit(entry.origin())));
+            boolean expected = ranges.stream()
+                    .anyMatch(entry -> entry.range().mayCoverLostWrite(context.getLimit(entry.origin())));
 
-            assertThat(new OriginIntervals(ranges).containsLimitOf(context)).as("%s in %s", context, ranges).isEqualTo(expected);
+            assertThat(new OriginIntervals(ranges).containsLimitOf(context))
+                    .as("%s in %s", context, ranges)
+                    .isEqualTo(expected);
         }
     }
 
     private OriginRange createRange() {
         long maxLimit = random.nextInt(MAX_POSITION);
         long end = maxLimit + 1 + random.nextInt(8);
-        return new OriginRange(random.nextInt(ORIGIN_COUNT), new GapTable.Range(0, maxLimit, maxLimit, end, random.nextInt(10) == 0, 0));
+        return new OriginRange(
+                random.nextInt(ORIGIN_COUNT),
+                new GapTable.Range(0, maxLimit, maxLimit, end, random.nextInt(10) == 0, 0));
     }
 
     private Context createContext() {
-        List<Cap> caps = Stream.generate(() -> new Cap(random.nextInt(MAX_POSITION), NodeSet.of(random.nextInt(ORIGIN_COUNT), random.nextInt(ORIGIN_COUNT))))
+        List<Cap> caps = Stream.generate(() -> new Cap(
+                        random.nextInt(MAX_POSITION),
+                        NodeSet.of(random.nextInt(ORIGIN_COUNT), random.nextInt(ORIGIN_COUNT))))
                 .limit(random.nextInt(4))
                 .toList();
         return Context.of(0, random.nextInt(MAX_POSITION + 10), caps);
