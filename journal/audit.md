@@ -396,9 +396,9 @@ every key from every site. It fails on a partial batch, an early or undone expir
 | `PERMANENT_ERROR` | a valid request or token gets a permanent error | |
 | `UNEXPECTED_EXIT` | a node exits without a fault that stops it; its heap is 256 MiB | |
 | `WRITE_NOT_VISIBLE` | any session misses an acknowledged write; in an outage, one that was made during it | 3 s after the acknowledgment; none for a backup |
-| `AVOIDABLE_READ_REFUSAL` | a read fails although its site has a link to a live replica. Exempt are partitions that were written as one of their replicas failed, or while each live one was down | from 3 s after the fault |
-| `AVOIDABLE_WRITE_REFUSAL` | a write fails although two replicas are up, and its site has a link to one | from 3 s after the fault |
-| `AVOIDABLE_TRANSACTION_REFUSAL` | a transaction fails although at most one of its replicas has been down in the episode. Exempt are failed links between live sites, Redis sessions in an outage, and scripts that time out on a contended key | from 3 s after the fault |
+| `AVOIDABLE_READ_REFUSAL` | a read fails although a replica is up. Exempt are partitions that were written as one of their replicas failed, or while each live one was down | from 3 s after the fault |
+| `AVOIDABLE_WRITE_REFUSAL` | a write fails although two replicas are up | from 3 s after the fault |
+| `AVOIDABLE_TRANSACTION_REFUSAL` | a transaction fails although at most one of its replicas has been down in the episode. Exempt are indeterminate ones beside a failed link, Redis sessions in an outage, and scripts that time out on a contended key | from 3 s after the fault |
 | `NO_CONVERGENCE` | replicas differ, or a node is not available | a poll of all nodes must prove it within 30 s of the heal, restart included |
 | `RESOURCE_GROWTH` | in a run of 15 minutes or more, the highest memory, handle count or disk use of any node in the last third is 25% above the earlier peak | |
 
@@ -416,7 +416,6 @@ for each rule that is judged from the record.
 - **Rare races.** The simulator tries far more orders of events.
 - **A torn 4 KiB block.** Only `power_loss.py` loses unflushed blocks; an emulated power loss keeps whatever the log has submitted to the kernel.
 - **An idle cluster, several users, and data larger than memory.** The audit has none of them.
-- **A site without a link to any replica of a key.** Its requests fail although all nodes are up, and the rules exempt that.
 - **Slow leaks.** `RESOURCE_GROWTH` needs runs of 15 minutes or more.
 
 ## Power losses, S3, expiry and the availability of transactions
@@ -453,6 +452,7 @@ The first power cuts came after `SIGKILL`, and three of four reverted no block: 
 | finding | outcome |
 | --- | --- |
 | With two of four replicas down, a delayed `SESSION RUN AT` replaced the result of a later `INCR` in 25 of 25 keys, where the Redis page promised `VERSION_EXPIRED` | The guarantees allow it, since the key must stay writable. The page is corrected |
+| With failed links, 4 of 4,020 transactions were indeterminate, each sent 4 to 5 s after the link from its Redis node to a replica had failed (seed 41005) | A known issue again: the ping of a0e6df7e covers only a node that has left the live set. The same run had no refusal in 208,931 plain operations, now that the rules expect forwarding |
 
 ### The guarantees, compared with 448517e1
 
@@ -485,3 +485,6 @@ These verdicts come from reading the changes.
 | `TransactionRefusals`: a reboot while another member is down (0fca1a7b) | weaker, for a stated limit. Like the clause beside it, it accepts any error code |
 | the same, without the half-open connection and the survivors behind the frontier; `ForcedRemovalTest`; `delayed_writes.py`; `LaggardTest` | stricter |
 | `PurgeChecker` skips a node that has left the shard; `WriteLedger` accepts a merge's tombstone over a purged expired put (af899f01) | weaker, for true reasons. The first write is still checked at each member that logs it |
+| `RequestForwardingTest` for an expected failure; `testing/containers/run`; a reboot in `promise_overtakes_published_gap` | stricter |
+| `second_disk_loss` with twice the keys and a limited copy rate | as strict: the rebuild had become too fast for the second fault to hit it |
+| `PendingImportDeletionTest` asserts a fence in place of a duration | as strict, unless the node has counted a fence before the kill |

@@ -42,10 +42,8 @@ final class PartitionAvailability {
     }
 
     boolean canServeItem(Operation operation, Item item) {
-        // A client whose site is down has rebound, and no longer uses that site's links.
-        boolean isReachable = liveReplicaSites.get(item.getPartition()).stream()
-                .anyMatch(site -> faults.isSiteDown(operation.site()) || !faults.isLinkFailed(operation.site(), site));
-        return isReachable
+        // The live sites are connected, and a node forwards the requests of a client that reaches no replica.
+        return !liveReplicaSites.get(item.getPartition()).isEmpty()
                 && (operation.kind() == Operation.Kind.WRITE
                         ? hasTwoLiveReplicas(item)
                         : !partitionsInDoubt.contains(item.getPartition()));

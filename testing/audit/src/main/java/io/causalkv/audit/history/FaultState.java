@@ -33,8 +33,8 @@ public record FaultState(List<Outage> outages, Set<Set<String>> failedLinks) {
                 .anyMatch(outage -> outage.isActive() && outage.site().equals(site));
     }
 
-    public boolean isLinkFailed(String site, String otherSite) {
-        return !site.equals(otherSite) && failedLinks.contains(Set.of(site, otherSite));
+    public boolean hasFailedLinkBetweenLiveSites() {
+        return failedLinks.stream().anyMatch(link -> link.stream().noneMatch(this::isSiteDown));
     }
 
     /** Returns the state after a change that took from {@code beginMicros} to {@code completeMicros}. */

@@ -56,7 +56,8 @@ public final class TransactionOutcomeChecker {
 
     /**
      * A replica that has returned in this episode may still count as down. The record has no site of a session, so a fault
-     * exempts the Redis sessions, which do not rebind, and a failed link between live sites exempts all.
+     * exempts the Redis sessions, which do not rebind, and the first transaction on a failed idle link
+     * is indeterminate, which is a known issue.
      */
     private static boolean mustSucceed(Attempt attempt, FaultState faults, List<String> replicaSites) {
         long affectedCount = replicaSites.stream()
@@ -65,6 +66,6 @@ public final class TransactionOutcomeChecker {
                 .count();
         return affectedCount <= 1
                 && (faults.outages().isEmpty() || !attempt.usesRedis())
-                && faults.failedLinks().stream().allMatch(link -> link.stream().anyMatch(faults::isSiteDown));
+                && !(attempt.outcome() == Outcome.INDETERMINATE && faults.hasFailedLinkBetweenLiveSites());
     }
 }

@@ -169,11 +169,10 @@ class CheckerTest {
     }
 
     @Test
-    void detectsARefusalByAReplicaWhoseLinkWorks() {
+    void detectsARefusalOfAClientThatReachesNoReplica() {
         var failedLinks = Set.of(Set.of("a", "b"), Set.of("a", "c"), Set.of("a", "d"));
-        addWindow(new FaultState(List.of(), failedLinks), "bce", "bcd");
+        addWindow(new FaultState(List.of(), failedLinks), "bcd", "bcd");
         addOperation(0, Operation.Kind.WRITE, 0, "UNREACHABLE", Item.createRequest(LISTING, 1));
-        addOperation(0, Operation.Kind.WRITE, 0, "UNREACHABLE", Item.createRequest(MESSAGE, 2));
         assertLastOperationBreaks(Rule.AVOIDABLE_WRITE_REFUSAL);
     }
 
