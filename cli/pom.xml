@@ -96,6 +96,20 @@
               <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
             </configuration>
           </execution>
+          <execution>
+            <!-- The file has the same name for each architecture, so it keeps its directory. -->
+            <id>unpack-zstd</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>zstd-jni</includeArtifactIds>
+              <includes>linux/amd64/*.so,linux/aarch64/*.so</includes>
+              <overWriteReleases>true</overWriteReleases>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>
