@@ -48,5 +48,11 @@
       <artifactId>commons-rng-core</artifactId>
       <version>1.7</version>
     </dependency>
+    <dependency>
+      <groupId>redis.clients</groupId>
+      <artifactId>jedis</artifactId>
+      <version>8.0.2</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
