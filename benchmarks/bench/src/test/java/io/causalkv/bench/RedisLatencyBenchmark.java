@@ -85,18 +85,21 @@ public final class RedisLatencyBenchmark {
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
         LocalCluster cluster = LocalCluster.open(Path.of(arguments[0]));
-        var overrides = new WorkloadOverrides(Double.valueOf(arguments[2]), Integer.valueOf(arguments[3]), null, null, 1);
-        Workload workload =
-                new WorkloadReader(cluster.getMap(), overrides).readWorkload(YamlParser.readFile(Path.of(arguments[1])));
+        var overrides =
+                new WorkloadOverrides(Double.valueOf(arguments[2]), Integer.valueOf(arguments[3]), null, null, 1);
+        Workload workload = new WorkloadReader(cluster.getMap(), overrides)
+                .readWorkload(YamlParser.readFile(Path.of(arguments[1])));
         RunPlan plan = RunPlan.of(workload, cluster.getMap(), WARM_UP_SECONDS);
         List<NodeInfo> nodes = cluster.listNodes().stream()
-                .filter(node -> workload.siteWeights().isEmpty() || workload.siteWeights().getOrDefault(node.site(), 0.0) > 0)
+                .filter(node -> workload.siteWeights().isEmpty()
+                        || workload.siteWeights().getOrDefault(node.site(), 0.0) > 0)
                 .toList();
         for (String mode : Arrays.copyOfRange(arguments, 4, arguments.length)) {
             long startCpuNanos = cluster.readCpuNanos();
             var benchmark = new RedisLatencyBenchmark(plan, nodes, mode.equals("token"));
             benchmark.runLoad();
-            double cores = (cluster.readCpuNanos() - startCpuNanos) / 1e9 / (WARM_UP_SECONDS + workload.durationSeconds());
+            double cores =
+                    (cluster.readCpuNanos() - startCpuNanos) / 1e9 / (WARM_UP_SECONDS + workload.durationSeconds());
             System.out.printf(Locale.ROOT, "%s: the nodes took %.2f cores%n", mode, cores);
             benchmark.excessMicrosByKind.forEach(RedisLatencyBenchmark::printExcess);
         }
@@ -124,10 +127,13 @@ public final class RedisLatencyBenchmark {
         try (ExecutorService users = Executors.newVirtualThreadPerTaskExecutor()) {
             for (double timeMicros = plan.getWarmUpStartMicros();
                     timeMicros < plan.getEndMicros();
-                    timeMicros += -Math.log1p(-random.nextDouble()) * MICROS_PER_SECOND / plan.workload().rate()) {
+                    timeMicros += -Math.log1p(-random.nextDouble())
+                            * MICROS_PER_SECOND
+                            / plan.workload().rate()) {
                 clock.sleepUntil((long) timeMicros);
                 int userIndex = random.nextInt(tokens.length());
-                var site = plan.map().getSiteOf(nodes.get(userIndex % nodes.size()).id());
+                var site =
+                        plan.map().getSiteOf(nodes.get(userIndex % nodes.size()).id());
                 KeyChooser keys = chooser.chooseKeyspace();
                 OperationType type = chooser.chooseType(keys.getData().getLoad());
                 int keyId = keys.chooseKey(plan.homes().indexOf(site), isWrite(type));
@@ -166,7 +172,8 @@ public final class RedisLatencyBenchmark {
     private List<byte[]> createCommand(Operation operation) {
         KeyspaceData data = plan.dataset().getKeyspaceOf(operation.keyId);
         Key key = data.createKey(operation.keyId);
-        byte[] redisKey = encodeText(key.getKeyspace() + "@" + key.getHome() + "/" + new String(key.getPartitionKey(), UTF_8));
+        byte[] redisKey =
+                encodeText(key.getKeyspace() + "@" + key.getHome() + "/" + new String(key.getPartitionKey(), UTF_8));
         return switch (operation.type) {
             case PUT ->
                 List.of(

@@ -44,10 +44,16 @@ final class LogReplay {
 
     /** Replays the records from {@code start} on, and returns the end of the log, whose segment may not exist. */
     LogPosition replayFrames(LogPosition start) throws IOException {
-        LogPosition position = replayConsecutiveFrames(start);
-        for (LogPosition next; (next = findLaterFrame(position)) != null; position = replayConsecutiveFrames(next)) {
+        return RecordPipe.transferRecords(pipe -> readFrames(start, pipe), consumer);
+    }
+
+    private LogPosition readFrames(LogPosition start, RecordPipe pipe) throws IOException {
+        LogPosition position = readConsecutiveFrames(start, pipe);
+        for (LogPosition next;
+                (next = findLaterFrame(position)) != null;
+                position = readConsecutiveFrames(next, pipe)) {
             if (next.frameNumber() > position.frameNumber()) {
-                reportLoss(position, next);
+                reportLoss(position, next, pipe);
             }
         }
         if (!segments.isWhole(position.segmentIndex()) || isFrameUnreadable(position)) {
@@ -55,7 +61,7 @@ final class LogReplay {
                     position.segmentIndex() + 1,
                     LogPosition.FIRST_OFFSET,
                     position.frameNumber() + SKIPPED_FRAME_COUNT);
-            reportLoss(position, end);
+            reportLoss(position, end, pipe);
             return end;
         }
         return firstLoss == null
@@ -70,14 +76,14 @@ final class LogReplay {
         }
     }
 
-    private void reportLoss(LogPosition position, LogPosition next) {
+    private void reportLoss(LogPosition position, LogPosition next, RecordPipe pipe) {
         long lastIndex = next.segmentIndex() - (next.offset() == LogPosition.FIRST_OFFSET ? 1 : 0);
         segments.markDamaged(position.segmentIndex(), Math.max(position.segmentIndex(), lastIndex));
         firstLoss = firstLoss == null ? position : firstLoss;
-        consumer.accept(new LogRecord.RecordsLost());
+        pipe.addRecord(new LogRecord.RecordsLost());
     }
 
-    private LogPosition replayConsecutiveFrames(LogPosition start) throws IOException {
+    private LogPosition readConsecutiveFrames(LogPosition start, RecordPipe pipe) throws IOException {
         LogPosition position = start;
         while (segments.hasSegment(position.segmentIndex())) {
             long segmentIndex = position.segmentIndex();
@@ -87,7 +93,8 @@ final class LogReplay {
                     if (frame == null || frame.number() != position.frameNumber()) {
                         return position;
                     }
-                    frame.replayRecords(consumer);
+                    frame.replayRecords(pipe::addRecord);
+                    pipe.finishFrame(frame.endOffset() - position.offset());
                     if (firstLoss == null) {
                         digests.addFrame(frame.checksum());
                     }
