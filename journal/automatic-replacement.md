@@ -81,4 +81,4 @@ Runs 2 and 3 had a draft of the rule that leaves slow nodes out of the frontier,
 
 On 10 cores of their own, with a disk at 300 ms, the nodes joined 3.7 to 5.1 s after a heal, and one run had 8 avoidable refusals. Six were reads, and the five examples had one key.
 Two were writes that a client failed after 200 ms, probably because its probe of a starting node was slow. The survivor's transport knows that its peer is starting, so its refusal
-is now imminent, and the client waits. The next run had no avoidable refusal in 517,000 operations, and met every criterion. [The disk at 900 ms](laggards.md#a-laggard-as-the-only-second-copy) still misses the target.
+is now imminent, and the client waits. The next run had no avoidable refusal in 517,000 operations, and met every criterion. The disk at 900 ms needed [further changes](laggards.md#a-laggard-and-a-rebooted-peer).

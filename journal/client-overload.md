@@ -66,6 +66,9 @@ Two causes of refusals in a mere burst came to light through `refusesNothingWhen
 reads refused, then 688, then none). A shed request failed at once if the retry budget was empty. And a new link has no
 measured rate, so its queue of "one second" was full at one operation. Both describe a rebind.
 
+A third showed in `ImportInputTest` under load. After a node had shed one request, a single multi-get of 2,000 keys overflowed the queue with its own reads, and failed at once.
+A read now joins a full queue whose first operation belongs to the same call.
+
 ## Refusals when a paused node resumes
 
 In `node-failure`, the refusals came when the paused node resumed and `bench` began to compare the replicas. A clock skew

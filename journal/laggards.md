@@ -109,6 +109,16 @@ A rebooted node took a laggard for a failed member, and ended the fenced part of
 Waiting only for the laggard's answer fixed four such seeds and broke seven: the gap then opened later, and all sessions waited for the laggard's stream to reach its fenced part.
 With the longer wait the laggard passes the barrier, and no such gap opens.
 
+With all of these, `bin/bench-routine-failures --topology workloads/seven-sites.yaml --lead-seconds 45` met every criterion on 8 cores of its own:
+
+| `--workload-seed` | operations | avoidable refusals | longest time without a Redis write | replacement, in seconds of the run |
+| --- | --- | --- | --- | --- |
+| 201 | 514,925 | 0 | 6.3 s | 125 to 134 |
+| 202 | 516,873 | 0 | 6.1 s | 123 to 132 |
+| 203 | 515,204 | 0 | 6.2 s | 125 to 134 |
+
+The result depends on the time that a node takes to start. On shared cores at a load of 200, the code before these changes had 397 avoidable refusals; no such run followed them.
+
 ## Wrong guesses
 
 - *A laggard must return when a shard has no other live member.* That member was capped because it waited for the laggard's acknowledgments. The laggard's return kept it capped.
