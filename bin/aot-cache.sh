@@ -35,7 +35,7 @@ create_aot_cache() (
   trap 'rm -rf "$training_directory" "$cache".new*' EXIT
   # The cache gets no machine code, which would depend on this processor.
   if timeout --foreground --signal KILL 180 "$jdk/bin/java" "@$installation/bin/jvm.options" \
-    "@$installation/bin/node.options" -Xmx512m -XX:-AlwaysPreTouch -XX:+UseSerialGC -XX:-AOTAdapterCaching \
+    "@$installation/bin/node.options" "@$installation/bin/aot.options" -Xmx512m -XX:-AlwaysPreTouch -XX:+UseSerialGC -XX:-AOTAdapterCaching \
     "-XX:AOTCacheOutput=$cache.new" -cp "$jar_directory/*" io.causalkv.cli.AotTraining \
     "$training_directory" </dev/null >"$cache.log" 2>&1 && sync "$cache.new"; then
     mv "$cache.new" "$cache"

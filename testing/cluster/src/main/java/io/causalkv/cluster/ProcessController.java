@@ -7,7 +7,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -159,11 +161,23 @@ final class ProcessController {
         String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
         if (aotCache != null && local.jvmOptions().stream().noneMatch(CLASS_SHARING_OPTION.asPredicate())) {
             command.add("-XX:AOTCache=" + aotCache);
+            command.addAll(readAotOptions());
         }
         command.addAll(local.jvmOptions());
         command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS));
         command.add(directory.getConfigFile(local).toString());
         return command;
+    }
+
+    private static List<String> readAotOptions() {
+        try (InputStream options = Objects.requireNonNull(ProcessController.class.getResourceAsStream("aot.options"))) {
+            return new String(options.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static String getAbsoluteClassPath() {
