@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
 /** The clients of {@link AotTraining}. Their requests arrive at a steady rate, so that the nodes batch them. */
 final class TrainingLoad implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    /** Frees the sessions whose keys are unavailable within one phase. */
+    private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(2);
+
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
     private static final Duration TICK = Duration.ofMillis(1);
     private static final int REQUESTS_PER_TICK = 30;
@@ -37,10 +40,16 @@ final class TrainingLoad implements AutoCloseable {
 
     private static final int LARGE_VALUE_INTERVAL = 10_000;
 
+    private static final List<String> HOMES = List.of("a", "b", "c", "d", "e");
+
     private final Node seed;
     private final Key largeKey = Key.of("training", "large");
     private final List<Key> keys = IntStream.range(0, KEY_COUNT)
-            .mapToObj(index -> Key.of("training", null, "partition-" + index, index % 2 == 0 ? "" : "item"))
+            .mapToObj(index -> Key.of(
+                    index % 3 == 0 ? "other" : "training",
+                    index % 7 == 0 ? null : HOMES.get(index % HOMES.size()),
+                    "partition-" + index,
+                    index % 2 == 0 ? "" : "item"))
             .toList();
     private final List<CausalKvClient> clients = new ArrayList<>();
     private final Queue<Session> idleSessions = new ConcurrentLinkedQueue<>();
@@ -57,7 +66,7 @@ final class TrainingLoad implements AutoCloseable {
                     .setSeeds(seed.host() + ":" + seed.port())
                     .setSite(site.name())
                     .setThreadCount(1)
-                    .setTimeout(REQUEST_TIMEOUT)
+                    .setTimeout(OPERATION_TIMEOUT)
                     .setReturnPeriod(Duration.ZERO)
                     .connect());
         }
@@ -66,9 +75,8 @@ final class TrainingLoad implements AutoCloseable {
         }
     }
 
-    /** Sends one request of each kind, which must succeed, and then gets and writes for {@code duration}. */
+    /** Sends gets and writes for {@code duration}. They may fail. */
     void sendRequests(Duration duration) {
-        sendRequestOfEachKind();
         long startNanos = System.nanoTime();
         while (System.nanoTime() - startNanos < duration.toNanos()) {
             for (int count = 0; count < REQUESTS_PER_TICK && !idleSessions.isEmpty(); count++) {
@@ -85,7 +93,7 @@ final class TrainingLoad implements AutoCloseable {
     }
 
     /** Retries for {@link #REQUEST_TIMEOUT}, because a client fails at once while the nodes of a new cluster are still starting. */
-    private void sendRequestOfEachKind() {
+    void sendRequestOfEachKind() {
         long startNanos = System.nanoTime();
         while (true) {
             try {
