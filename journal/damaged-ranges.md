@@ -161,3 +161,10 @@ Each intact member then had deferred rows. One lacked positions of two origins, 
 `MissingRows.findCommonRanges` compares one side's floors with all of the other's bounds, including those of origins in which the other lacks nothing, and so each refused to supply the other.
 
 Not built: skip those origins in that comparison. By reading, `accept-loss` merges the rows and loses none.
+
+## An old disk and a dropped origin
+
+`REPEATED_DAMAGE` seed 4140003879 at 2ead80b5 failed with `COPY_DESTROYED`. An old disk had a write as an unsettled entry of an origin that the cluster had since dropped, and another member's row was damaged.
+A map that drops a stream makes such a disk retain its writes, but only if the replica was still initialized. This one had detected its rollback one batch before the map, and discarded the entry, which left one copy.
+
+An entry of a dropped stream now counts in any phase (`MapTransition.lacksDroppedStream`), and the replica keeps its proof of deletes. `CompoundFaultTest` scripts it with an image; a copy of only the volume was already safe.

@@ -5,6 +5,7 @@ import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
+import io.causalkv.protocol.message.IntactRanges;
 import io.causalkv.protocol.model.Entry;
 import io.causalkv.protocol.model.HeldEntry;
 import io.causalkv.protocol.model.ReplicaPhase;
@@ -88,6 +89,8 @@ final class MapTransition {
             var replica = new Replica(shard, self);
             if (old != null && lacksDroppedStream(old, shard)) {
                 replica.changeLoss(old.getLoss());
+                IntactRanges intact = old.getIntactRanges();
+                replica.setIntactRanges(new IntactRanges(shard.id(), intact.ranges(), intact.purgeHorizon()));
                 retainCopy(old, replica, newMap.getLocators(id -> id == shard.id()));
                 foundOldDisk = true;
             } else if (old != null) {
@@ -106,14 +109,16 @@ final class MapTransition {
 
     /** A map drops a stream only after every serving member has settled all of it, so the contrary proves an old disk. */
     private static boolean lacksDroppedStream(Replica old, Shard shard) {
+        // A replica that is not initialized has lagging watermarks anyway, but its writes may still be last copies.
+        boolean hasWatermarks = old.isInitialized() || old.getLoss().remount().retainsWrites();
         return old.getSelf().isServing()
-                && (old.isInitialized() || old.getLoss().remount().retainsWrites())
                 && old.getShard().members().stream().anyMatch(former -> {
                     Member member = shard.findMember(former.nodeId());
                     OriginStream stream = old.findStream(former.nodeId());
                     return (member == null || member.joinEpoch() != former.joinEpoch())
                             && stream != null
-                            && (stream.getDecidedThrough() != Watermarks.SEALED || stream.findNextWrite(0) != null);
+                            && ((hasWatermarks && stream.getDecidedThrough() != Watermarks.SEALED)
+                                    || stream.findNextWrite(0) != null);
                 });
     }
 

@@ -319,6 +319,37 @@ class CompoundFaultTest {
         cluster.awaitConvergence();
     }
 
+    /** The entry can be the last copy of the write, if the rows of the other members are damaged. */
+    @Test
+    void keepsTheWriteOfADroppedMemberOnAnOldDiskThatWasDetectedBeforeTheMap() {
+        assertThat(cluster.sendRequest(0, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
+        cluster.runUntil(() -> !cluster.getNode(1).listHeldEntries().isEmpty(), SECOND);
+        cluster.getNode(1).takeBackup();
+        cluster.runFor(8 * SECOND);
+        ClusterMap next = dropNode0();
+        for (Class<?> type : List.of(PeerMessage.MapUpdate.class, PeerMessage.TransferChunk.class)) {
+            cluster.injectFault(
+                    LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND).restrictToType(type),
+                    OUTAGE_MICROS,
+                    1);
+        }
+        cluster.getNode(1).killNode();
+        cluster.getNode(1).restoreBackup();
+        cluster.getNode(1).startNode();
+        cluster.runUntil(
+                () -> !cluster.getDiagnostics(1).replicas().getFirst().status().initialized(), 5 * SECOND);
+        assertThat(cluster.getNode(1).findRow(KEY)).isNull();
+
+        cluster.getNode(1).runAction(protocol -> protocol.installMap(next));
+        cluster.runFor(SECOND);
+
+        assertThat(cluster.getNode(1).listHeldEntries())
+                .anyMatch(held ->
+                        held.entry() instanceof Entry.Write write && write.key().equals(KEY));
+        cluster.runFor(OUTAGE_MICROS);
+        cluster.awaitConvergence();
+    }
+
     /** Node 0 gets no range, and each of its catch-ups gets a row that its watermarks already cover. */
     @Test
     void keepsWriteOfDamagedLogIfCatchUpSkipsItsRow() {
