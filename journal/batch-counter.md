@@ -72,6 +72,16 @@ Parallel writes let the counter be ahead of the log after a crash. To tell that 
 completes the log. That puts values in the state directory, and needs their erasure and a feature level. By the table it would save up to 8% of a node's CPU time, before the cost of
 the copy. It would also save a poll on a disk whose sync takes over 0.8 ms.
 
+## A direct counter, and no io_uring
+
+The counter is now written with `O_DIRECT` from reused memory, unless its file system refuses that. The log's threads took 22.2 s before and 20.7 s after in one pair of shortened main jobs, in which other changes made the loops 5% cheaper too.
+
+A profile gave the log's thread 24% of the time of the two threads: 37% of it for the frame's write, 32% for the counter's, 10% to encode and 6% for the copy in `/dev/shm`. On ext4 without a journal each write is three requests to the device, for
+the data, the inode and the flush, and the thread sleeps for each.
+
+Submitting both writes by io_uring or AIO was not built. By reasoning, a direct synchronous write then runs its inode write and its flush in a kernel worker, with the same sleeps. Most of the gain in the table above would
+therefore only leave the process's account, which the benchmark counts. The real saving is the hand-off, about 3% of the log's thread and 1% of the loop. The time of the whole machine was not measured.
+
 ## Details: Remounted volumes
 
 A node that runs without its volume uses a temporary disk. Each disk has a random id, and a **host record** outside the volume names

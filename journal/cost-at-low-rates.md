@@ -87,6 +87,13 @@ machine, once each, with no fault; groups do not compare.
 - After a slow submission the loop left log writes to the log's thread for 200 times as long, up to a minute, so a preload could cost 58 for that long.
   The ratio is now 50, and the limit 10 s.
 
+## Sends without Netty's queue
+
+Netty's pipeline, queue and promise took 3.7% of the loop, beside 13.6% for the sends themselves. A chunk now goes straight to a socket that has no TLS and no waiting output. Its own gain was not measured, and is at most that share.
+
+The rest of that profile, as shares of the loop: requests 22%, received peer messages 10%, applying batches 16%, `recv` 8% (over half of it to send TCP's acknowledgments), Netty's reads and timers 7%, sleeping 6%, the emulator's check of its rules 1.5%.
+Delayed acknowledgments were rejected on paper: with a short round trip, the sender's loss probes would retransmit.
+
 ## At 500 operations a second
 
 A node then had about 690 arrivals a second, just below the 700 from which it polled. It woke about 1,300 times, and its log's thread, which takes a quarter of the time, 1,730 times.

@@ -155,3 +155,38 @@ from the heal, for the later of the two nodes.
 Nice 5 gains about 0.7 s, which is within the noise of one run, and three threads gain about 2 s. Neither changed the
 seconds after the outage measurably. Two threads were no better than three: 40,701, 30,010, 822 and 0 avoidable refusals,
 against 7,393, 14,693, 1,182 and 236.
+
+## Branch profiles, once the training has an outage
+
+At 48,000 ops/s the compilers took a fifth of the main job's CPU time. A restarted node optimized 1,645 methods, nearly all because the training had, and a tenth of that code runs only at a start.
+The loop spends most of its time on cache misses after each sleep. Without branch profiles its code has every branch that never runs in between.
+
+Variants ran side by side in one cluster, each with a cache from its own training, on a host with a load of 70 to 110. Five nodes restarted. Each loop's time is divided by that node's share in a run without variants, after which
+nodes of one variant agree to about 2%. Figures are for two runs with the variants rotated.
+
+| variant | optimizing compiler of a restarted node, s | healthy loop, against the first row |
+| --- | --- | --- |
+| as it was | 9.1; 7.4 | |
+| eight times the thresholds, also in the training | 5.9; 5.4 | +6%; +9% |
+| and no loop optimizations, and no optimization of the JDK's class generation | 5.2; 4.6 | +5%; +8% |
+| eight times the thresholds, with branch profiles | 5.9; 4.9 | -5%; 0% |
+
+So branch profiles alone save about a tenth of the loop, and high thresholds give half of that back: code that runs once a poll stays in the profiling tier for a minute. Three times the thresholds were as good in a third run.
+With the training below, two more runs gave:
+
+| variant | optimizing compiler of a restarted node, s | healthy loop | all threads of that node |
+| --- | --- | --- | --- |
+| the old options | 6.5; 9.3 | | |
+| **`bin/aot.options`** | 5.1; 7.2 | -5%; -4% | -9%; -11% |
+| and profiles of casts | 5.0; 7.6 | -8%; -4% | -9%; -9% |
+| and smaller inlining limits, without loop optimizations | 3.7; 5.1 | -2%; 0% | -15%; -18% |
+| and Netty's pooled allocator, without the check for use after release | 4.9; 7.0 | -7%; -7% | -11%; -9% |
+
+The smaller limits win for a minute and lose for ever after. The check for use after release stays, since a bug would otherwise send another request's bytes.
+The JVM's default inlining limits and type speculation were each about 10% worse, in one run whose trainings were short of CPU time. AVX2 only, and deeper prefetching in allocation, changed nothing.
+
+**The training matters now.** It stopped one node, and the main job then had 1,024 deoptimizations on 12 nodes after the heal, many in the request path: two nodes that reboot together publish skipped ranges, which one does not.
+It now cuts off two of five nodes and reboots both. Three nodes then had 212, nearly all for types and outside the request path, which is no fewer for each node. The survivors' optimizing compilers took 19.6 s against 14.5 s with the old training, and about as much as
+with the old options with the new one. Dependency markers still cause traps in an outage; merging sessions in the training did not produce enough of them.
+
+A node without the cache keeps the old options, because nothing has shown it the branches of an outage.
