@@ -30,12 +30,19 @@ final class CompactionPacer implements AutoCloseable {
                 << Math.clamp(doublingCount, 0, MAX_DOUBLING_COUNT);
     }
 
-    RateLimiter getLimiter() {
+    /** Returns the rate during a {@link CompactionDeferral}: the lowest, until level 0 is near {@code stallFileCount} or the disk could fill. */
+static long computeDeferredBytesPerSecond(long backlogBytes, long levelZeroFileCount, long freeBytes, long stallFileCount) {
+return freeBytes < 2 * backlogBytes || levelZeroFileCount >= stallFileCount - DatabaseOptions.LEVEL_ZERO_FILE_COUNT
+    ? computeBytesPerSecond(backlogBytes, levelZeroFileCount, freeBytes)
+    : MIN_BYTES_PER_SECOND;
+}
+
+RateLimiter getLimiter() {
         return limiter;
     }
 
-    void updateRate(long backlogBytes, long levelZeroFileCount, long freeBytes) {
-        limiter.setBytesPerSecond(computeBytesPerSecond(backlogBytes, levelZeroFileCount, freeBytes));
+    void setRate(long bytesPerSecond) {
+limiter.setBytesPerSecond(bytesPerSecond);
     }
 
     @Override
