@@ -71,6 +71,22 @@ Its slow catch-ups were the shards with the largest rows. The guess was that the
 sorted, so a key and a block are read once, and a scan starts at one change per 4 keys. **The guess was not confirmed:** the same shards were still last, and they also send three times the bytes.
 No run had a violation, but all three failed the limit of 30 s for convergence. The third had the highest load average, 165 against 90, so the gain of the smaller blocks is not isolated.
 
+## Each change by itself
+
+`StorageBenchmark` with 1.8 million generated JSON values of 900 bytes, 16 MiB, 300,000 measured writes and a final cursor over 200,000, with one change undone at a time. The host's load average was 60 to 75.
+The first row shows the noise; the others are single runs. Stored bytes include level 0 as it happened to be.
+
+| | disk reads a miss | CPU µs a miss | compaction, CPU µs a write | stored per byte | cursor: CPU s; s |
+| --- | --- | --- | --- | --- | --- |
+| all changes, two runs | 1.17, 1.15 | 36, 41 | 63, 71 | 0.35, 0.43 | 1.4, 1.5; 3.3, 4.4 |
+| no dictionaries | 1.17 | **23** | **43** | **0.60** | 0.8; 2.2 |
+| levels sized by `checkpoint_bytes` | 1.13 | 27 | **17** | **0.77** | 1.0; 2.5 |
+| no lending to the index cache | **4.43** | 54 | 39 | 0.39 | 1.0; 3.2 |
+| blocks of 16 KiB | 1.13 | **58** | 46 | 0.33 | 1.6; 3.0 |
+| changes not sorted across blocks of the index | 1.17 | 34 | 71 | 0.45 | **1.9; 6.2** |
+
+Dictionaries cost a miss about 15 µs here, not the 4 µs of the table above, and smaller blocks win that back. The wake-up changes only latency, and was not measured.
+
 ## Roofline
 
 At 48,000 operations a second, 25,000 gets miss: writes cycle a row cache of 10 MB in a few seconds. That is an artefact of the scale, since a full node flushes 0.1% of its cache at a time.

@@ -62,6 +62,10 @@ instead of 9 to 10. Six idle runs on the shared cores gave 107, 116, 120, 134, 1
 
 Training takes about 0.1 s a file, which matters for pieces of 16 MiB and not for those of 256 MiB. The faster settings cost 5 to 12% more disk on 10 MB of real records, so they were not taken.
 
+On eight cores that nothing else used, the same code reached 232, 246 and 260 MB/s, so **the miss was the host's load, and not the dictionaries.** Nothing was changed. Those rates include 3 s before the first file;
+after that 350 MB/s arrived, which is all that eight cores give at 25 CPU s/GB (sources 17 to 20, receiver 8). `perf` put 76% of a source's time in RocksDB's library, most of it in a few loops without symbols, presumably zstd's, and 12% in the JVM.
+Reaching 650 MB/s takes 16 cores and four sources, and was not run. Less CPU time would need the sources' compressed blocks to be sent as they are.
+
 Pieces of 256 MiB were run once, by changing the minimum, before the dictionaries. With only five or six of them the copy reached 115 MB/s, and nothing timed out.
 
 ## Live rows
@@ -103,6 +107,15 @@ write pass as the newest. `StoreModelTest` found it in one seed of six.
 With 1,002 changed keys in 2 GB, an old volume received 36 MB instead of 2,000, and a damaged log under 1 MB of 276. **Both ends still read the whole store**, at about 200 MB/s,
 so the time grows with it. The receiver reads twice: the second pass checks each digest that the source has accepted, so the first is only a hint.
 
+Reading only the recent rows of a slightly old volume was designed again, and not built:
+
+- The source's tombstones and its change index both end at the purge horizon, about 30 s behind the replicas' last checkpoints. For an older volume nothing lists the keys that have been deleted since, so the receiver must read its own.
+  A restored snapshot is hours old, so the short path would serve almost only tests.
+- Keeping the change index for days, which its 1% of the disk allows, would list those keys. The receiver would then need a floor that it can trust. It cannot tell an old volume from an old log beside a newer store, whose lost records may
+  have reported damage, and a floor also makes it a source for the positions below. An error there returns deleted keys.
+
+With 2.8 GB an old volume took 29 s and a rebuild 17 s on the same loaded host, so keeping the volume saves traffic (12 MB against 800) and the copy that it holds, but no time.
+
 ## The rate
 
 The receiver withholds acknowledgments, so the limit covers all its sources. A limit at each source would have let 14 peers fill a site's link. At limits of 2, 4 and 15 MB/s
@@ -120,7 +133,16 @@ a node received 2.02, 4.35 and 14.7. At 4 MB/s none of 16 concurrent pieces had 
 
 ## What stays
 
-The transfer of rows remains. It serves feature level 4, small stores, deferred rows after an outage, and every partition that a file or a digest leaves undecided.
+Range files were to replace the transfer of rows. Each of its parts was checked for a user, and each has one, so nothing was deleted.
+
+| part | who needs it |
+| --- | --- |
+| rows in key order, logged with the partitions that they complete | feature level 4, and so every rolling upgrade from 0.3.0; stores under 8 MiB; a piece whose file has failed, as on a full volume |
+| the merge with the receiver's own rows, and the removal of those that the source has purged | the same; the digests of an old volume; the partitions that a file leaves undecided |
+| rows above a position, in no order | the deferred partitions after an outage. A file's rows are not in the change index, so the receiver's own next catch-up or backup would scan |
+| the backup through one machine | the commands and backups of 0.3.0, which must keep working |
+
+Only the rule for small stores (`isLarge`) could go. It saves two round trips and a table with a dictionary for a few rows, and its removal would delete no path.
 
 ## Details: Range files
 

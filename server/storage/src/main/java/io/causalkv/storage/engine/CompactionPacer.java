@@ -31,18 +31,20 @@ final class CompactionPacer implements AutoCloseable {
     }
 
     /** Returns the rate during a {@link CompactionDeferral}: the lowest, until level 0 is near {@code stallFileCount} or the disk could fill. */
-static long computeDeferredBytesPerSecond(long backlogBytes, long levelZeroFileCount, long freeBytes, long stallFileCount) {
-return freeBytes < 2 * backlogBytes || levelZeroFileCount >= stallFileCount - DatabaseOptions.LEVEL_ZERO_FILE_COUNT
-    ? computeBytesPerSecond(backlogBytes, levelZeroFileCount, freeBytes)
-    : MIN_BYTES_PER_SECOND;
-}
+    static long computeDeferredBytesPerSecond(
+            long backlogBytes, long levelZeroFileCount, long freeBytes, long stallFileCount) {
+        return freeBytes < 2 * backlogBytes
+                        || levelZeroFileCount >= stallFileCount - DatabaseOptions.LEVEL_ZERO_FILE_COUNT
+                ? computeBytesPerSecond(backlogBytes, levelZeroFileCount, freeBytes)
+                : MIN_BYTES_PER_SECOND;
+    }
 
-RateLimiter getLimiter() {
+    RateLimiter getLimiter() {
         return limiter;
     }
 
     void setRate(long bytesPerSecond) {
-limiter.setBytesPerSecond(bytesPerSecond);
+        limiter.setBytesPerSecond(bytesPerSecond);
     }
 
     @Override
