@@ -100,7 +100,7 @@ The job in memory takes 2.7 to 3.7 cores, so this estimate allows 0.6 to 0.67 of
 
 ## On an idle host
 
-One machine with 32 cores ran all 12 nodes on one virtual disk, with the final code.
+One machine with 32 cores ran all 12 nodes on one virtual disk, before the changes of the next two sections.
 
 | run | result |
 | --- | --- |
@@ -110,6 +110,48 @@ One machine with 32 cores ran all 12 nodes on one virtual disk, with the final c
 
 Both miss their targets of 99% and 30 s. The disk is the likely cause, but that was not traced: before the heal the last run already moved 750 MB/s, the most that was seen on such a disk.
 Not tried: a disk for each node, a larger window for deferred rows, and a run without the wake-up.
+
+## The whole cold job, with its check
+
+One run on an idle host with 32 cores: no violation, no avoidable refusal, convergence in 18 s, 6,040 operations per CPU second, 0.28 bytes stored per byte and 1.09 reads a miss. **91.4% of steady operations were inside the budget.**
+
+| seconds | inside the budget | disk: reads a second; writes; mean time of a read | busy cores |
+| --- | --- | --- | --- |
+| 0 to 60 | 94 to 97% | 28,000; 18,000; 0.3 to 0.4 ms | 9 |
+| 75 to 120, five nodes down | 98% | 26,000; 11,000; 0.3 ms | 7 |
+| 120 to 135, the catch-up | 40% | 42,000 to 68,000; 4,000 to 7,000; 2 to 4 ms | 13 to 24 |
+| 135 to 180 | 86 to 93% | 29,000 to 40,000; 15,000 to 18,000; 0.4 to 0.6 ms | 11 to 13 |
+
+Before the outage half of the misses were writes, which are a seventh of the operations and need two fsyncs. A local read takes 2 ms at p50 and 3.6 ms at p99 in a second with no delay at the disk, so 1.4 ms of its budget are left for one.
+Three nodes at 4,000 ops/s each (`three-regions.yaml`, `--key-scale 0.14 --storage-memory 16m`, 50 s, no fault) had 99.1%, on a disk that other work shared. That points to the disk, whose limit was 35,000 to 59,000 reads a second
+in [cold-reads.md](cold-reads.md#roofline). **It is an inference:** the mean time of a read is low, its tail was not traced, and no run had a disk for each node.
+
+No default was changed for the steady state. More batch readers help only once a read takes two polls, when it has missed the budget anyway, and the lowest rate of compaction, 16 MiB/s, is already what such a node needs on average.
+
+## Convergence after a bulk change
+
+`bulk-change-outage.yaml` with 64 MiB a node, on the idle host, converged in **61 s**, with no violation. The five returning nodes need about 6 GB of rows. In the 40 s after the heal the disk read 22 GB and wrote 27 GB,
+and a read took 2 to 15 ms, while 8 to 15 of 32 cores were busy after the first 10 s. The logs and flushes of those rows explain 12 GB of the writes; the rest is compaction, which reads as much.
+
+One returning node of five sites, on eight cores and a disk that other work shared, shows each step. All are single runs, and the disk's noise is as large as the differences in time.
+
+| | rows | s from its start to its last row | disk traffic of all nodes until then, GB | convergence, s |
+| --- | --- | --- | --- | --- |
+| 1 GiB a node, before the changes | 1.3 million | 10.5 | | 15 |
+| 64 MiB, before the changes | 1.3 million | 18, of which 4 with no progress | | 21 |
+| + level 0 takes 64 files, and fewer seeks | 1.3 million | about 21, with no pause | | 24 |
+| 64 MiB, before the changes | 0.73 million | 10.4 | 9.5 | 18 |
+| + level 0 takes 64 files; lagging flushes write 2 MiB at a time | 0.73 million | 10.9 | 8.9 | not finished |
+| **+ compaction is deferred** | 0.73 million | **8.1** | **5.4** | **13.6** |
+
+- The pause was the limit of 24 files in level 0, which is 530 MB with such small flushes. The higher limit and the larger writes gained nothing measurable by themselves, and the run of 61 s had both. The deferral needs the room.
+- The deferral (`CompactionDeferral`) holds compaction at its lowest rate at the receiver and its sources, for at most 30 s, and ends early if level 0 or the disk is nearly full. The compaction follows afterwards, at full speed.
+  **The full workload was not run with it.** By extrapolation, two fifths less traffic would still take about 35 s on that disk.
+- `getLostRanges` intersected an empty set with 200,000 ranges, which was 12% of the receiver's event loop.
+- Wrong guess: that the sources were bound by seeks, which were 47 to 86% of 23 samples of their cursor threads. Most of those were presumably anti-entropy. Skipping all foreign rings of a keyspace at once cut a shard's seeks
+  from 12 to 5, left the profile as it was, and was removed.
+
+Not tried: range files for the deferred rows, which would write 0.3 bytes per byte instead of 2 but leave them out of the change index; and the default storage memory, with which most rows would come from the cache.
 
 ## Background work
 

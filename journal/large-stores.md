@@ -58,13 +58,19 @@ compressible values in workloads. The batched reads of a purge were not timed.
 Three nodes with one shard and rows of 920 bytes of JSON, on an overloaded host. Each figure is from one run. Sizes are those of keys and values.
 [Performance](../docs/performance.md#cold-data) has the main job on cold data, and [backups](../docs/performance.md#backups).
 
-| | 0.37 GB, 16 MiB of memory | 3.7 GB, 128 MiB | grows with |
+| | 0.28 GB, 16 MiB of memory | 2.8 GB, 96 MiB | grows with |
 | --- | --- | --- | --- |
-| 4,000 ops/s a node: CPU µs an operation; disk reads a miss; bytes written per byte | 75; 1.10; 4.9 | 62; 1.13; 3.3 | the number of levels |
-| restart, s | 2.3 | 1.7 | tables: 8 s with 26,400 |
-| catch-up of 90,000 writes with the restart: s; MB sent | 4.0; 78 | 4.4; 86 | the change |
-| anti-entropy, MB/s read | 0.6 | 0.55 | nothing |
-| an old volume with 1,000 changed keys: s; MB sent | 6; 30 | 47; 41 | **the store**, which both ends read |
-| rebuild at a round trip of 92 ms: s; bytes sent per byte | 8.6; 0.29 | 43; 0.29 | the store |
-| comparison of all rows, s | 5 | 47 | the store |
-| after `add-node`, until the old node has freed the space | at once | at once | nothing |
+| import: MB/s; a node's CPU s/GB; bytes written per byte | 9; 78; 6.0 | 19; 44; 5.8 | the input |
+| 4,000 ops/s a node: CPU µs an operation; disk reads a miss; bytes written per byte | 84; 1.08; 5.1 | 70; 1.13; 3.0 | the number of levels |
+| restart, s | 1.7 | 1.4 | tables: 3 s with 26,500 |
+| catch-up of 90,000 writes with the restart: s; MB sent | 6.2; 22 | 4.3; 25 | the change |
+| catch-up of 24,000 writes with `change_index_bytes: 0`: s; MB read | 4.5; 147 | 23; 1,618 | **the store**, after an outage of over 5 days by default |
+| anti-entropy, MB/s read | 0.8 | 0.5 | nothing |
+| an old volume with 1,000 changed keys: s; MB sent | 7; 9 | 29; 12 | **the store**, which both ends read |
+| rebuild at a round trip of 92 ms: s; bytes sent per byte | 5.4; 0.29 | 17; 0.29 | the store |
+| rebuild under load, with no WAN delay: s | 9.8 | 18 | the store |
+| comparison of all rows, s | 7 | 28 | the store |
+| backup to a directory through one machine; its restore, s | 16; 23 | 77; 96 | the store |
+| `add-node`; until the old node has freed the space, s | 14; 2 | 31; 13 | the moved data |
+
+The load average was 53 to 133. No run had a wrong value, a lost write or replicas that differed.

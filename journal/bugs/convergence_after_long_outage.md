@@ -18,6 +18,7 @@
   | the replicas agreed; this was confirmed | 30.1; 30.9 (`UNPROVED`) |
 
   The checker found no violation in 13.5 million operations, and 2,334 avoidable refusals. No copy ended over 7 s after the first, whatever its distance.
+- **With twelve nodes on one disk,** `bulk-change-outage.yaml` took 40 and 61 s, and [that disk was the limit](../cold-main-job.md#convergence-after-a-bulk-change).
 - **Defects:** A paced checkpoint that stalled catch-ups was [removed earlier](paused_peer_large_writes_heap.md). A [purge pass](lone_del_of_wide_hash.md) could delay the opening of a
   catch-up's cursor in the same way, and no longer does; the run was not repeated with that fix. One of the 27 replicas received its rows twice, since a second
   catch-up began while they were deferred. It was not the last to finish, and the cause was not traced.
