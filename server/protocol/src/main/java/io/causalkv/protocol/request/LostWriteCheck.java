@@ -110,11 +110,17 @@ final class LostWriteCheck {
 
     private static boolean mayHaveSkippedPosition(Context context, GapTable gaps) {
         List<OriginRange> skipped = gaps.getSkippedRanges();
-        return !skipped.isEmpty()
-                && ((context.getDotCount() > 0
-                                && context.getDot(0).position()
-                                        < skipped.getLast().range().end())
-                        || gaps.getUnverifiedLimits().mayContainLimit(context));
+        if (skipped.isEmpty()) {
+            return false;
+        }
+        UnverifiedLimits unverified = gaps.getUnverifiedLimits();
+        long maxEnd = skipped.getLast().range().end();
+        for (int index = 0; index < context.getDotCount() && context.getDot(index).position() < maxEnd; index++) {
+            if (unverified.hasSkippedRange(context.getDot(index).origin())) {
+                return true;
+            }
+        }
+        return unverified.mayContainLimit(context);
     }
 
     /** After a reboot every session has an outdated stamp, and nearly all are ruled out here. */
