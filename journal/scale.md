@@ -191,6 +191,61 @@ heal to between 2,100 and 3,900, and the run on 105 cores had 6,900. Those were 
 refusals? One machine of 32 cores carries a tenth of that rate, so it shows neither the load of the hottest keys on their last replica, nor
 the batches that remain when each node has a hundred client connections. A quarter of the size runs first, and the full size only if that holds.
 
+### Setting
+
+`bench --generators 12 --external-faults` with `--threads 2 --max-operations 262144`, the parallel collector and four cores for each generator.
+The nodes had what `cluster configure --insecure --emulate-wan` writes, the ahead-of-time cache, and no other option. `benchmarks/large-cluster/host.py` stopped them with
+SIGSTOP, and at the heal restarted them as after a reboot. Each machine sent ten ICMP echo requests a second to random nodes' machines.
+
+**The network alone exceeds the latency budget of a local read, 5 ms.** Its round trip was 2.5 to 2.9 ms at p50 and 17 to 31 ms at p99 before the load, and 4 to 7 ms and
+23 to 49 ms under it. The hypervisor withheld 10 to 24% of the servers' time on average, and over half of the worst machine's. Rates and refusals therefore say something
+about the store, and the share inside the budget says little.
+
+### A quarter: the heal collapsed
+
+21 nodes on machines of 3 cores, 1,000,000 ops/s and 15 million displaced sessions, at 2145a13d. The outage lasted from 7 s to 44 s of 75 s. Neither run had a violation.
+
+| generator tick | outage: ops/s | its avoidable refusals | worst second after the heal | avoidable refusals in all | convergence |
+| --- | --- | --- | --- | --- | --- |
+| 1 ms | 960,000 | 737,000 | 261,000 | 10.5 million, 14% | 32.6 s |
+| 10 ms | 963,000 | 633,000 | 237,000 | 6.7 million, 9% | 20.5 s |
+
+The guess was that default intervals would saturate the tunnel, as they had at 2 million ops/s. It took 0.3 to 0.45 cores. What failed was the heal, for 15 to 20 s, which the earlier runs
+had not shown. Profiles found three costs that grow with the backlog or with the number of rebooted nodes:
+
+| cost | share | change |
+| --- | --- | --- |
+| The client routed each queued operation again every 100 ms | 66% of its loop, so it read few replies and the backlog persisted | The interval is at least 10 µs for each operation in progress. In `OverloadTest`, a backlog of 55,000 caused 954,000 timers in 2 s, and now under 250,000 |
+| Each request walked all gaps of the rebooted nodes, seven times. The filter before the walk asked whether a limit lies in the gap of *any* origin, and the timestamp of every context from the outage does | about 40 of a survivor's 81% of a core; a get cost three times as much | `OriginIntervals` asks whether a limit lies in a gap of *its own* origin, with one binary search for each cap |
+| Writes that waited for a starting peer were retried every 4 ms | 14% of a survivor's core | The interval is 20 µs for each waiting request, from 4 to 40 ms |
+
+Left as they are: a restarted node replayed its log for 6 of the 8.5 s until it listened, and each shard's catch-up walks the whole row cache on the source's loop, 4 to 11% of a core.
+
+### A quarter again
+
+The three changes, and 32 nodes on 16 machines of 4 cores, because a single loop had been the limit. The tick was 1 ms, and the outage lasted from 5 s to 42 s of 68 s. The run had no violation.
+Code and layout changed together, so the gain of each is known only from the profiles.
+
+| | first run | this run |
+| --- | --- | --- |
+| outage: ops/s; avoidable refusals | 960,000; 737,000 | 977,000; 51,000 |
+| worst second after the heal | 261,000 | 508,000 |
+| avoidable refusals in all | 14% | 3.2% |
+| convergence | 32.6 s | 32.7 s |
+| timers in a generator that has a backlog, of its loops' time | 66% | 22 to 27% |
+| gaps; parked writes, of a survivor's core | 40%; 14% | 6%; 3% |
+
+What remained was CPU time. In the outage, the loops of na4 ran for 59% of the time and waited for a core for 31%, although a fifth of their machines was idle. The heal adds catch-ups and
+recompilation to that. One machine of eu3 had lost 38% of its time to the hypervisor. On the returning machines the compilers took 1.4 of 4 cores for over 12 s, and each loop got half a core.
+The sessions of a site then all waited for its saturated nodes, so the load of the other nodes fell too.
+
+The last 6% for gaps would have grown fourfold with the cluster. `truncateFrontier` now walks one range of each origin, and `LostWriteCheck` ignores the dots of origins that have no skipped range. That was not measured alone.
+
+### The full size
+
+The quarter misses the limit on refusals, but it cannot show whether the costs that grow with the node count are gone, nor whether finer shares of the machines for each site relieve na4.
+One run at the full size answers both.
+
 ## 1,000 machines
 
 900 nodes, 99 generators (one core each) and a collector, at 4ca7090: 120,000 ops/s, 1 million sessions, 2 million keys. The 375

@@ -115,7 +115,9 @@ final class LostWriteCheck {
         }
         UnverifiedLimits unverified = gaps.getUnverifiedLimits();
         long maxEnd = skipped.getLast().range().end();
-        for (int index = 0; index < context.getDotCount() && context.getDot(index).position() < maxEnd; index++) {
+        for (int index = 0;
+                index < context.getDotCount() && context.getDot(index).position() < maxEnd;
+                index++) {
             if (unverified.hasSkippedRange(context.getDot(index).origin())) {
                 return true;
             }
