@@ -186,7 +186,10 @@ The smaller limits win for a minute and lose for ever after. The check for use a
 The JVM's default inlining limits and type speculation were each about 10% worse, in one run whose trainings were short of CPU time. AVX2 only, and deeper prefetching in allocation, changed nothing.
 
 **The training matters now.** It stopped one node, and the main job then had 1,024 deoptimizations on 12 nodes after the heal, many in the request path: two nodes that reboot together publish skipped ranges, which one does not.
-It now cuts off two of five nodes and reboots both. Three nodes then had 212, nearly all for types and outside the request path, which is no fewer for each node. The survivors' optimizing compilers took 19.6 s against 14.5 s with the old training, and about as much as
+It now cuts off two of five nodes and reboots both. Three nodes then had 212, which is hardly fewer for each, but most were for types and outside the request path. The survivors' optimizing compilers took 19.6 s against 14.5 s with the old training, and about as much as
 with the old options with the new one. Dependency markers still cause traps in an outage; merging sessions in the training did not produce enough of them.
+
+At 26,000 ops/s a node, with five sites on 8 cores and two restarts in 36 s, one pair of runs showed no gain: 51,300 operations per CPU second against 51,600 with the old options, and no avoidable refusal in either.
+The caches are warm at that rate.
 
 A node without the cache keeps the old options, because nothing has shown it the branches of an outage.
