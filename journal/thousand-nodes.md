@@ -59,7 +59,7 @@ Two attempts to reproduce this failed: in the simulator a hold ends within a rou
 ### The gap table
 
 The first heal opens about 1,260 gaps, and every node learns of all. Each change sorted the whole table several times, twice a tick. It is now updated incrementally. We expected that to remove the survivors' peak of CPU time after a heal.
-**It did not:** their median machine went from 42% to 90% in both runs, although for about 6 s instead of 10. The rest is probably the JIT compiler, since those paths had never run; that was not profiled.
+**It did not:** their median machine went from 42% to 90% in both runs, although for about 6 s instead of 10. The rest is the cost of code that runs for the first time: in run 4, a second heal on the same processes, the peak was 66%.
 
 ### The start of a node
 
@@ -69,7 +69,9 @@ Skipping the command line's parser made that 1.19 (medians of six alternating st
 ### Two findings of the simulator at 96 nodes
 
 - Seeds 0 and 1: a transaction is refused while one member is down and another has rebooted since. That is rule C8, and the oracle had excused only a reboot just before the outage. Between the two heals it applies to every shard with a member in each group.
-- Seed 2: a transaction without a receipt went to a node that had been dead for 4 s, and failed as indeterminate. By its trace, the nearly idle client had not refreshed its set of live nodes. It was not changed.
+- Seed 2: a transaction without a receipt went to a node that had been dead for 4 s, and failed as indeterminate. By its trace, the nearly idle client had not refreshed its set of live nodes.
+  Since a0e6df7e a client pings first if that set has expired, and seeds 0 to 11 pass at df3b091a. Seed 1 with 1,008 nodes still fails that way at ad70787b, 3.7 s after the power loss. By reading, the set was from just before the node
+  left it, and had not expired. Pinging if it is over 1 s old should close that; it was not tried.
 
 ## Separate machines
 
@@ -101,6 +103,34 @@ The two runs had different machines, so no difference can be assigned to one cha
 
 - **The hypervisor took 50 to 70% of the time of a few machines throughout.** In run 2, two such machines had 84 of the laggard events, so the cluster had some 17 more slow nodes than the workload states. `bench` counts their shards as writable.
 - Of the 736 refusals, 4 came before the outage, 48 during it, 63 while the first group opened its ports, 595 between the heals, and 26 after the last.
-- In both runs, over 100 healthy nodes left the frontier 13 s after the first heal, after a silence of about 1.2 s. In run 2 the machines were less busy during it, with no more I/O wait or steal. The cause is unknown; the tunnel is a suspect.
+- In both runs, over 100 healthy nodes left the frontier 13 s after the first heal, after a silence of about 1.2 s. In run 2 the machines were less busy during it, with no more I/O wait or steal. The cause is not proved; see run 3.
 - A node's first backup takes about 1.5 CPU seconds, so the first one saturated the machines of four cores for 5 to 8 s.
 - The first group's sites refused Redis writes without a token until 22 s after the last heal. That is [the known refusal](bugs/rebooted_site_refuses_session.md), and with a thousand nodes its condition nearly always holds.
+
+### Runs 3 and 4
+
+Both ran at ad70787b, one after the other on one new cluster. The survivors of run 4 had therefore been through a heal and a backup before.
+
+| | run 3 | run 4 |
+| --- | --- | --- |
+| violations: Java clients, in 2.08 million operations; Redis users, the mirror and the backups | 0; 0 | 0; 0 |
+| units sold and left | add up to the stock | the same |
+| avoidable refusals: in the outage; 3 to 6 s after the first heal; later between the heals; after the last | 2; 50; **748**; 2 | 4; 22; **169**; 0 |
+| convergence proved after | 22.8 s | **41.5 s**, so `UNPROVED` |
+| the survivors' median machine, without steal: in the outage; peak after the first heal | 44%; 92% | 36%; 66% |
+| visibility p99; maximum | 1.9 s; 4.4 s | 1.0 s; 4.4 s |
+| token p50; p99; maximum | 79; 465; 1,743 B | 80; 361; 1,359 B |
+| backups that succeeded, in seconds of the run | 0 to 30, 113 to 146, 151 to 162 | 0 to 12, 17 to 31, 103 to 162 |
+| the first group takes Redis writes without a token, after the last heal | 21 s | 39 s |
+
+**The answer is partly no.** No run had a violation, and backups succeed beside dead and slow nodes. The refusals are 10 to 40 times the limit, and one of three proofs of convergence was late.
+
+- **Run 3 had two cascades,** at seconds 66 and 75; the second alone caused over 450 refusals. It followed the first export of the rebooted nodes. The survivors' median machine was 98% busy, nodes on 97 machines left the frontier, and 2,511 connections
+  were closed because their data was not acknowledged in time. The tunnel runs on those cores. Run 4 had no cascade.
+- **Run 4 converged late because of three machines.** Every node that still joined the frontier or caught up 25 s after the last heal was on one of them. They were 96 to 98% busy, of which the hypervisor took 36 to 57 points.
+- About 100 of run 4's refusals were reads with `REPLICA_BEHIND`. The backup named a rebooted node with undecided writes, so these are probably [its keys](restart-gaps.md#undecided-writes-at-a-sole-survivor).
+- **No backup ended between the outage and the last heal,** although they did on 96 nodes. With both groups down, a dead node left a shard without any replica. Between the heals, one shard had such undecided writes (run 4), or
+  lacked writes that stored values may depend on (run 3). One such shard among 1,932 prevents a cut.
+- Tokens exceed 160 B while both groups and the dead nodes are capped, and reach 1 KB for about 6 s after a heal. We did not break that down; laggards' caps are not merged, and a merged token keeps its operands' limits.
+
+Not tried: machines without steal and with a kernel network, a training run for the ahead-of-time cache that includes a heal and a backup, and automatic replacement of the dead nodes at this size.
