@@ -10,6 +10,7 @@ import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.transport.NettyHost;
 import io.causalkv.core.map.Site;
+import io.causalkv.storage.io.TimeSlice;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -47,6 +48,8 @@ final class Worker {
         chooser = new OperationChooser(shared.plan.dataset(), shared.writeCursors, random);
         budgets = new BudgetCache(shared.plan);
         host = new NettyHost(loop, shared.access.credentials().sslContext());
+        // A wait for the CPU would count as latency of the store.
+        loop.execute(TimeSlice::shortenSlice);
     }
 
     /** Returns a client at {@code site} that accepts at least {@code minOperations} operations at a time. */
