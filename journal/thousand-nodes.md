@@ -70,8 +70,9 @@ Skipping the command line's parser made that 1.19 (medians of six alternating st
 
 - Seeds 0 and 1: a transaction is refused while one member is down and another has rebooted since. That is rule C8, and the oracle had excused only a reboot just before the outage. Between the two heals it applies to every shard with a member in each group.
 - Seed 2: a transaction without a receipt went to a node that had been dead for 4 s, and failed as indeterminate. By its trace, the nearly idle client had not refreshed its set of live nodes.
-  Since a0e6df7e a client pings first if that set has expired, and seeds 0 to 11 pass at df3b091a. Seed 1 with 1,008 nodes still fails that way at ad70787b, 3.7 s after the power loss. By reading, the set was from just before the node
-  left it, and had not expired. Pinging if it is over 1 s old should close that; it was not tried.
+  Since a0e6df7e a client pings first if that set has expired, and seeds 0 to 11 pass at df3b091a. Seed 1 with 1,008 nodes fails with the same message at ad70787b. We first blamed a set that had not yet expired.
+  A log of the routing showed a set that was 4 s old, and an attempt without a ping, which only a transaction with a receipt gets. It is never hedged, so it waited 3.2 s for the dead leader, and ran out of time at the next member.
+  Pinging before every attempt that cannot be hedged should close that; it was not tried.
 
 ## Separate machines
 
