@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class RequestForwarder {
     private static final int MAX_PENDING_COUNT = 1024;
 
+    /** Pings have a reserve, because a client closes a connection whose ping is refused, and fails all its requests in flight. */
+    private static final int MAX_PENDING_COUNT_FOR_PINGS = 2 * MAX_PENDING_COUNT;
+
     /** Exceeds the commit of a slow log, and the cycle of a transaction. */
     private static final int REPLY_TIMEOUT_COUNT = 6;
 
@@ -121,11 +124,12 @@ public final class RequestForwarder {
                     ErrorCode.UNREACHABLE,
                     "node " + node.id() + " forwards no request for a keyspace that excludes its region");
         }
-        return forwardsById.size() < MAX_PENDING_COUNT
+        int maxCount = request instanceof Request.WithContext ? MAX_PENDING_COUNT : MAX_PENDING_COUNT_FOR_PINGS;
+        return forwardsById.size() < maxCount
                 ? null
                 : Refusal.of(
                         ErrorCode.OVERLOADED,
-                        MAX_PENDING_COUNT + " requests that node " + node.id() + " forwarded await their replies");
+                        maxCount + " requests that node " + node.id() + " forwarded await their replies");
     }
 
     /** A relay keeps the regions only of the keyspaces that both ends may hold. A read of a shard can cover any keyspace. */

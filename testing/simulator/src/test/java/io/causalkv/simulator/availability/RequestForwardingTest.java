@@ -121,6 +121,36 @@ final class RequestForwardingTest {
         assertThat(forwardRequest(0, cluster.createPut(KEY))).isEqualTo(ErrorCode.WRITE_ABORTED);
     }
 
+    /** A client closes a connection whose ping is refused, and then waits 2 s for the direct link to time out again. */
+    @Test
+    void keepsAClientConnectedWhileTheGatewayIsOverloaded() {
+        ScriptedCluster.Session session = cluster.openSession(GATEWAY_ID);
+        cutLinks(Direction.BOTH, 0, 1, 2);
+        Version version = session.putValue(KEY);
+        cluster.runFor(3 * SECOND);
+        var get = new Request.Get(0, KEY, Context.EMPTY, Request.ReadMode.LATEST, false);
+        var replies = new ArrayList<Reply>();
+
+        for (int tickCount = 0; tickCount < 300; tickCount++) {
+            cluster.getNode(GATEWAY_ID).runAction(protocol -> {
+                for (int count = 0; count < 1025; count++) {
+                    protocol.forwardRequest(0, get, replies::add);
+                }
+            });
+            assertThat(replies.getLast())
+                    .isInstanceOfSatisfying(
+                            Reply.Failure.class,
+                            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
+            replies.clear();
+            cluster.runFor(5 * MILLISECOND);
+        }
+        cluster.runFor(200 * MILLISECOND);
+        long startMicros = cluster.getCluster().getTrueTimeMicros();
+
+        assertThat(session.getValue(KEY).version()).isEqualTo(version);
+        assertThat(cluster.getCluster().getTrueTimeMicros() - startMicros).isLessThan(500 * MILLISECOND);
+    }
+
     @Test
     void forwardsNothingThatTheNodesOrRegionsDoNotAllow() {
         var get = new Request.Get(0, KEY, Context.EMPTY, Request.ReadMode.LATEST, false);
