@@ -445,13 +445,14 @@ The first power cuts came after `SIGKILL`, and three of four reverted no block: 
 | a backup omits 1 tombstone in 50 | `backups.py`: a cut was no prefix, also after pruning and in the restored cluster |
 | a transaction sets an expiry 1.3 s early | `expiry.py`: 98 pairs of holders |
 | a cursor never expires | `expiry.py`: 24 reads missed deletes. So the script does reach their purge |
+| the Python package sends no time, and repeats every command | `failover.py`: 46 keys had a wrong value |
 | a read expires a value 0.9 s early | an invariant stopped the nodes. The scripts now report that too |
 
 ### Findings
 
 | finding | outcome |
 | --- | --- |
-| With two of four replicas down, a delayed `SESSION RUN AT` replaced the result of a later `INCR` in 25 of 25 keys, where the Redis page promised `VERSION_EXPIRED` | The guarantees allow it, since the key must stay writable. The page is corrected |
+| With two of four replicas down, a delayed `SESSION RUN AT` replaced the result of a later `INCR` in 25 of 25 keys, where the Redis page promised `VERSION_EXPIRED` | Fixed in d4032bf7 by a plain read: 40 of 40 were then refused. A result that the survivors cannot show is still replaced, as the guarantees allow and the page now says |
 | With failed links, 4 of 4,020 transactions were indeterminate, each sent 4 to 5 s after the link from its Redis node to a replica had failed (seed 41005) | A known issue again: the ping of a0e6df7e covers only a node that has left the live set. The same run had no refusal in 208,931 plain operations, now that the rules expect forwarding |
 
 ### The guarantees, compared with 448517e1
