@@ -66,6 +66,44 @@ and load the survivors.
 
 Five sites had no avoidable refusal after a pause of 22 s, and was back at 99% in the fourth second (one run, with the first change).
 
+## Scheduler slices
+
+At 48,000 ops/s, 0.4% of a steady second's operations missed the budget. The guess was that the loop has long iterations. A watchdog sampled each one that took over 1.8 ms of CPU time, and found one
+in 11 s of the outage, and 21 in 25 healthy seconds, mostly for the convergence probe. A young collection takes 13 to 27 ms every 40 s, which explains a tenth of the misses. The rest follow the
+generator's own delays, so the threads were waiting for a CPU, although about 27 of 32 were idle.
+
+`TimeSlice` gives the nodes' loops, their log threads and the generator's loops a slice of 0.3 ms. These runs alternated on an idle 32-core machine, with a script setting the slices. Each had 42 s, half of the keys,
+an outage of 15 s and a new seed. None had a violation or an avoidable refusal.
+
+| slice | steady seconds inside the budget, % | whole run, % | generator's delay at p99.9, ms | operations per CPU second |
+| --- | --- | --- | --- | --- |
+| the kernel's default | 99.21, 99.60, 99.62 | 96.4, 96.9, 96.7 | 3.9, 4.0, 3.9 | 9,392, 9,429, 9,026 |
+| **0.3 ms** | 99.81, 99.73, 99.73 | 97.4, 97.1, 97.2 | 2.8, 3.1, 2.9 | 9,788, 9,250, 9,773 |
+
+The gain was not divided between the nodes and the generator. The generator's part only removes an error of the measurement: an application's client threads keep their slice.
+Earlier attempts with slices looked at the heal and at mean waits, and found nothing. The mean wait of the loops is unchanged here too; only its tail is shorter.
+
+With the slices, the misses at 48,000 ops/s are these:
+
+| period | misses | cause |
+| --- | --- | --- |
+| a steady second | about 115 | waits for a CPU, and collections |
+| the fault, 3 s | 7,000 | the silence before a client leaves a node or a site |
+| the heal, 4 s | 44,000 | the returning nodes count as live. They log their first line after 0.6 s, listen after 1.3 s, begin to catch up after 1.8 to 2.4 s, and have all rows after 3.1 s |
+
+## Replay
+
+A restart read, decoded and applied the log on one thread. `RecordPipe` moves the first two to another. With about 170 MB of log, on 8 cores, a node listened after 1.44, 1.48, 1.42 and 1.46 s before,
+and after 1.19, 1.21, 1.13 and 1.23 s with it. What remains has a flat profile. The gain in the main job was not measured alone.
+
+## Not built
+
+| idea | expected gain, by reasoning |
+| --- | --- |
+| answer a new incarnation's status at once, and start deferred rows with a full window | 0.3 s of each heal, or 0.04 points of the full job |
+| give a returning node only the requests that it answers within the budget | The others miss it at a farther replica, so it cannot make 90% of the sixth second fit at 400,000 ops/s unless the node is fast by then |
+| walk the row cache once for all shards' catch-ups | Each walks all of it, which took 14% of a source's loop for 10 s at 60,000 ops/s a node |
+
 ## Details: Recovery
 
 One **transfer** serves for relay and catch-up (`CatchUp`, `OutgoingCatchUp`). A replica
@@ -116,6 +154,5 @@ them (`AntiEntropy`). The protocol does not rely on it.
 | missed target | bottleneck |
 | --- | --- |
 | 400,000 ops/s, steady seconds: 86 to 93% | While healthy, 5 to 25% of the writes missed, and 3 to 7% do since a late log batch wakes the loop. In the outage the nearest survivor of three sites serves over 100,000 ops/s on one loop. The heal's backlog lasts until its eighth second |
-| 48,000 ops/s, steady seconds: 99.5 to 99.6% | About half of the misses are local reads and half writes. A write misses if a log batch outlasts a poll; see [batch-counter.md](batch-counter.md#a-batch-that-misses-its-poll) |
 | 48,000 ops/s, whole run | The budget counts a node as live from its heal. It listens after 1.5 s, joins after 3 s and has its rows after 4.5 s (five sites) |
 | efficiency: 1.03 and 0.91 times that of 0.3.0 at the two rates, by the medians | At 48,000 ops/s the loops take 60% of the CPU time, with a flat profile of which a third is sockets and sleeping. The log's threads take 20%, and the optimizing compiler 13% even without a restart |

@@ -29,6 +29,18 @@ So the report divides figures of the same round, and gives the range of those ra
 - **One cgroup for a system's three sites.** They hold the same data and get the same load. Processes are moved into it
   after they start, and the memory that they already hold is deducted from the limit.
 
+## Release 0.4.0
+
+```sh
+bin/compare-peers --systems cassandra,causalkv --rounds 1 --duration 10 --key-scale 0.2 --max-warm-up 80 --site-memory 8192
+```
+
+The run had to fit in five minutes on 8 cores of a Xeon virtual machine, whose other cores and disk were busy. It precedes the [short scheduler slices](heal.md#scheduler-slices).
+[The manual](../docs/peer-comparison.md#results) has the figures; no operation failed, and there was no violation.
+
+Cassandra had not reached a flat rate: it went from 39,864 ops/s in the last interval of its warm-up to 53,723 in the round. The ratio of 2.7 is therefore probably too high.
+With two cores, causalkv's generator has one thread, which was saturated while the nodes used 2.1 of their 6 cores.
+
 ## Details: Method
 
 Three sites with no WAN delay each hold every key. A site gets two of the first six CPUs that the command may use
