@@ -193,3 +193,8 @@ At 26,000 ops/s a node, with five sites on 8 cores and two restarts in 36 s, one
 The caches are warm at that rate.
 
 A node without the cache keeps the old options, because nothing has shown it the branches of an outage.
+
+## A cache that was trained with other options
+
+A cache that was trained with `-XX:-ProfileExceptionHandlers` crashed the optimizing compiler of Temurin 25.0.3 at the start of nodes that ran with `-XX:+ProfileExceptionHandlers`, in
+`ciMethodData::exception_handler_bci_to_data`. That was a launcher of one version with the jars of another. The training and the nodes must both read `bin/aot.options`.

@@ -11,7 +11,7 @@ One run each. The 12 healthy nodes and the generator had 8 cores of a busy machi
 | load | inside the budget | cores of the nodes |
 | --- | --- | --- |
 | scans with `--secure` | 99.1%. On 10 cores, earlier code had 99.6% for scans and 99.8% for TLS | 2.8 |
-| `scans-and-multi-gets.yaml` with `multi_get: 25` | 95.7%, and 97 to 99% in each of the last 18 of 32 seconds | 3.1 |
+| `scans-and-multi-gets.yaml` with `multi_get: 25` | 95.7%, and 97 to 99% in each of the last 18 of 32 seconds. A later run, with the short scheduler slices, had 94.6% | 3.1 |
 | `SESSION RUN`, from second 8 of the port's first use | 91 to 92% | 4.5 |
 | the same, from second 28 | local `GET` 99.5%, remote `GET` 99.7%, `SET` 99.6%, `DEL` 94% | 2.8 |
 | no token | local `GET` 99.4%, remote `GET` 99.6%; **no `SET` or `DEL`**, whose median was 411 ms late | 3.5 |
@@ -36,7 +36,8 @@ Sending a read only the dots of its key would remove the reads' cost. That chang
 
 | guess | result |
 | --- | --- |
-| 25 skewed keys often need a second round | In the simulator, with 2,000 multi-gets and 480 writes a second on Zipf keys, 2 of 23,745 took over 10 ms more than the farthest key. In the first 3 s of an outage 15% did, and then 0.2 to 0.5%. On overloaded nodes, where a round took seconds, 28% needed another; on healthy ones they were not counted |
+| 25 skewed keys often need a second round | In the simulator, with 2,000 multi-gets and 480 writes a second on Zipf keys, 2 of 23,745 took over 10 ms more than the farthest key. In the first 3 s of an outage 15% did, and then 0.2 to 0.5%. **The simulator misled:** on healthy nodes, 4 to 5% needed another round, and 28% on overloaded ones |
 | a node defers values to a distant client for 3 ms, and a multi-get waits for the longest | With that deferral switched every 4 s, 300 remote reads a second missed with it and 232 without, of 12,400. Local reads, which it does not affect, differed as much (228 and 165), so it stays |
 
-About 2% of the multi-gets still miss, for an unknown reason.
+Of the remote reads of that healthy run, 3.5% missed, so second rounds probably explain them. Why the simulator has fewer was not traced.
+The local reads that miss, gets and scans, follow the generator's delays. A first round that takes no version above the frontier is the next thing to try.
