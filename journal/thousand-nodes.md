@@ -22,6 +22,9 @@ the machine kept running, so it recovers as after a reboot.
 
 The script's first check of the Redis writes was wrong: it read them in another site's session 0.1 s after the last one, and reported three as missing. It now waits 3 s.
 
+A later check of the script at ad70787b had 36 nodes and 1,500 ops/s, at a load average of up to 125. It had no violation, but **11,739 avoidable refusals** in 257,000 operations, and convergence was proved after **55 s**.
+Refusals began before the outage. The nodes now share one scheduling group, which gets a small share of an overloaded host; that is the probable cause, and no run on an idle host has confirmed it.
+
 ## The question that one machine leaves
 
 A node takes 0.14 cores and 550 MB here, so the machine cannot hold 1,008, and 24 JVMs that start at once starve the survivors. The simulator has no CPU time, no sockets and no start of a JVM.
@@ -44,7 +47,7 @@ the operand of a merged token had them again. With 24 rebooted nodes nobody had 
 | merge caps within 0.5 s, as an aggregator does | The result depends on which gaps a node knows, so the union of successive frontiers has many caps again |
 | **round down to 0.5 s, if more than eight origins are affected** | chosen. With fewer, nothing changes |
 
-The same seed then passed (114 simulated seconds in 13 minutes), with tokens of at most 1,095 bytes and 197 at p99. By reasoning, one case got worse: if over eight nodes fail again
+The same seed then passed (114 simulated seconds in 13 minutes), with tokens of at most 1,095 bytes and 197 at p99. It also passes at ad70787b. By reasoning, one case got worse: if over eight nodes fail again
 within a second of opening their gaps, the frontiers of the others can differ by up to 0.5 s for those origins until they return.
 
 ### The holds of returning laggards
