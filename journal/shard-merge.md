@@ -85,6 +85,21 @@ and a salvaged volume, and a node of that commit then ran on the result.
 - `accept-loss` fails while a member is down, and a restore no longer fails when the members' own copy stalls.
 - `large_store_faults second_disk_loss` assumes that a rebuild takes over 35 s, which one by range files may not.
 
+At 4f2c65f0, or for 47 of them at d043dcb8 with the fix of a0df8fac, 96 of the 101 reproductions and 17 of the 20 cases on node processes pass. The others expect what has changed by design, or are known:
+
+| script | cause |
+| --- | --- |
+| `force_removed_volume_is_erased`, `l4_leaving_member_seal` | See above |
+| `w5_survivor_unaware_of_loss` | The fault model permits that read |
+| `w6b_removed_node_serves_site_session` | Its setup is refused until `topology confirm-stopped` |
+| `never_started_host_blocks_cluster` | A known issue |
+| `large_store_faults second_disk_loss` | See above. It passes with delays of 12 and 3 s in place of 25 and 10 s |
+| `single_volume_pods read_only ephemeral` | Those layouts are refused. The supported one needs `--single-volume` and `cluster create` |
+| `slow_reader_without_epoll` | A node refuses to start without epoll |
+
+Ten of the 96 pass only after their hello offers wire version 3. One of those, `catch_up_under_load`, must also read `decided_through` in place of `complete` from a node's diagnostics.
+A script that emulates a reboot must touch the batch counter as well as delete its copy in `/dev/shm`; `promise_overtakes_published_gap` passes either way.
+
 ## Results of transactions
 
 About 1% of the seeds of the disk scenarios lost an acknowledged result. It keeps the timestamp of its base, so it can be below any purge horizon, and a source's missing row counted as a purged delete.

@@ -295,6 +295,36 @@ Each scenario ran 2,000 new seeds at each of 0405693c, 30c06d89, 6f7c93d9, 9d97a
 | `HIDDEN_ROLLBACK` | 303000000 | 42 | 154 | a [stale read](bugs/fenced_requirement_lost_with_image.md), fixed |
 | `REPEATED_DAMAGE` | 304000000 | 6 | 1 | |
 
+## 40,000 seeds of the disk scenarios
+
+The target was 20,000 new seeds of each. A seed took 0.65 to 0.8 s of CPU time on a loaded machine, and its profile is flat: no method has over 4% of the samples.
+Each cell is seeds, and in parentheses failures. The seeds start at 4110000000, 4120000000, 4130000000 and 4140000000.
+
+| code | `DISK_LOSSES` | `VOLUME_FAULTS` | `HIDDEN_ROLLBACK` | `REPEATED_DAMAGE` |
+| --- | --- | --- | --- | --- |
+| 3a920b6f | 2,000 (2) | 2,000 (4) | | |
+| 3ac0b304 with the purge rule and the merge's wait of 2ead80b5 | | | 2,000 (29) | 2,000 (0) |
+| 2ead80b5 | 6,000 (4) | 4,000 (7) | 4,000 (51) | 4,000 (3) |
+| d043dcb8 with the fix of a0df8fac | 2,000 (3) | 4,000 (8) | 4,000 (92) | 2,000 (2) |
+| c36da610 | 2,000 (1) | | | |
+
+| failures | kind | what is known |
+| --- | --- | --- |
+| 116 | `NOT_VISIBLE`, all with `exceedsCap=true` | [The known issue](bugs/write_above_cap_stays_hidden.md), by that flag |
+| 27 | `CONTEXT_EXCEEDS_CAP` | The same issue's limit on hidden writes (inferred) |
+| 15 | `DATA_LOST` without a loss | [Five were traced](bugs/l2_image_and_wipe.md#refusals-without-a-loss) |
+| 42 | other refusals, mostly `REPLICA_BEHIND` | Three that were read had five or more faults, and a node that was still down. Two backups found no cut in time, and one iteration with pages of one item outlasted the scenario's wait |
+| 3 | `NO_CONVERGENCE` | 4130000014 has three forks after an image with clocks behind. 4130018134 is [a wait for deferred rows](damaged-ranges.md#deferred-rows-of-different-origins). 4110000179 is a stalled repair that passes from 3ac0b304 on; not traced |
+| 1 | `COPY_DESTROYED` | [Fixed](damaged-ranges.md#an-old-disk-and-a-dropped-origin) |
+| 1 | `LOST_WRITE`, 4110000166 | The oracle did not know merges of expired puts; fixed in af899f01 |
+| 1 | `VERSION_ORDER`, 4110016936 | Both hosts that knew the time of an indeterminate write were removed, and the third had restarted with its clock behind. The guarantees state this limit |
+
+Two further ranges were stopped early and are not counted. One had an `INCONSISTENT_BACKUP` (`VOLUME_FAULTS` 4120007649 at c36da610), which is a gap in the oracle. A range read had observed an indeterminate delete as a missing key, and an operator later accepted its loss.
+`ReadChecker.addImpliedDelete` does not mark such a delete as read, so it was not excused. The seed passes if a sole candidate is marked; that change is not committed.
+
+The failures of `HIDDEN_ROLLBACK` rose from 27 to 46 in 2,000. Commit 1aed9fdd already has 49. By inference, forwarding lets more sessions read on the other side of a partition.
+With the shared caps of cf9a44f4 applied to any number of origins, 1,500 seeds of that scenario and 500 of `VOLUME_FAULTS` had no stale read.
+
 ## Details: A run
 
 1. The nodes start with empty disks and form a cluster.
