@@ -169,6 +169,7 @@ All but two have the 12 sites of `workloads/topology.yaml` in mind.
 | `bulk-change-outage.yaml` | the changes of an outage of one hour, in 150 s |
 | `overload-outage.yaml` | three times the capacity during an outage; `seven-sites.yaml` is a small topology for it |
 | `rebind-storm.yaml` | 60 million displaced sessions |
+| `full-rate-outage.yaml` | the main job at 4 million operations a second, with 61 million displaced sessions, for separate machines |
 | `popular-listings.yaml` | 100 keys that are read a thousand times for each write, mostly from other sites, through an outage |
 | `all-sites-power-loss.yaml` | every site loses power for 5 s |
 | `checkout.yaml` | one stock counter sells out through its leader's crash and the two-group outage |

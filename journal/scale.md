@@ -244,7 +244,45 @@ The last 6% for gaps would have grown fourfold with the cluster. `truncateFronti
 ### The full size
 
 The quarter misses the limit on refusals, but it cannot show whether the costs that grow with the node count are gone, nor whether finer shares of the machines for each site relieve na4.
-One run at the full size answers both.
+
+128 nodes ran on 64 machines of 4 cores, at 30b4229e: 8 at each site that fails, 18 at na4 and at eu4, 14 at eu3, 8 at sa2, and 10 at each of the others. The 48 generators had a tick of 20 ms, to save packets.
+The second run used the same machines and a new cluster, and had the event loops at nice -10, so it is not a run with default settings.
+
+```sh
+# On the collector. Each generator has --generator I/48 --threads 2 --tick-us 20000 --max-operations 262144.
+bin/causalkv bench --workload workloads/full-rate-outage.yaml --seed HOST:7400 --generators 48 --collector 0.0.0.0:7390 \
+  --external-faults --start-at UNIX_SECONDS
+```
+
+| | default settings | loops at nice -10 |
+| --- | --- | --- |
+| ops/s before the outage | 4,036,000 | 4,029,000 |
+| in its 37 s; its worst second | 3,843,000; 2,281,000 | 3,874,000; 2,669,000 |
+| in the 26 s after the heal; their worst second | 3,328,000; 984,000 | 3,094,000; 1,248,000 |
+| seconds below 3.8 million after the heal | 12 | 14 |
+| `OVERLOADED`: before; in the outage; afterwards | 130; 3.6 million; 18.0 million | 100,000; 2.5 million; 23.8 million |
+| replicas agreed | 29.3 s, proved within 30 s | 29.7 s, proved later |
+| avoidable refusals: outage; whole run | 1.38 million, 0.9%; 19.4 million, 7.1% | 1.17 million, 0.8%; 25.2 million, 9.2% |
+| violations | none in 321 million operations | none in 321 million |
+
+The first run replayed 60.8 million sessions, with a rebind p99 of 1.2 s, and served 43,500 operations per node CPU second. Tokens had 119 B at p99. Visibility p99 was 0.73 s in the outage and 4.3 s over
+the run. 0.9% of the steady operations were inside the budget. In the outage, 1.9% of all operations were writes to keys with one live replica, which must be refused.
+
+**The answer is no**, on these machines. The [tuned nodes of da3a580](#three-runs-of-da3a580) had no such dip after the heal. They had long intervals, a shorter outage and no displaced sessions, and their restart was not a reboot.
+
+- **The survivors have no slack.** In the outage a machine's two loops ran for 0.94 to 1.10 cores and waited for one for 0.55 to 0.65, so each was occupied for 75 to 88% of the time. The tunnel took 0.53 to 0.6 cores,
+  interrupts 0.3 and the hypervisor 0.26 to 0.44. Serving requests was a third of the samples of a profiled loop at na4; peers, the log and sockets took the rest.
+- **The heal takes the remainder.** A survivor's machine spent 0.4 to 0.5 cores in the compilers. Catch-ups took up to 15% of a loop's core, two thirds of it to walk the row cache, and change lists 5%.
+  The gaps no longer show in its profile; `GapExchange` took 8% of a core on a returning node.
+- **The returning nodes are short of CPU time too.** They listened after 2.0 to 6.8 s, and rejoined the frontier after 11 to 25 s. Their machines were 95% busy, 1.4 cores of it in the compilers, and 40 nodes left the frontier 44 times.
+  All nodes together changed routes 4,700 times in 24 s.
+- **Not explained:** 6 to 8 s after the heal the throughput was 30% of the offered rate, while the profiled loop still spent 60% of its usual time on requests. Operations that were queued for returning nodes are the guess; the clients' queues were not traced.
+- **A wrong guess: the loops' priority.** At nice -10 they waited for a core almost as long, 0.53 to 0.61, and the heal was no better. About one core of each machine was idle meanwhile, so the wait may be the latency of waking a virtual CPU.
+- **The network's round trip** was 1.8 to 2.2 ms at p50 and 10 to 15 ms at p99 before the load. In the outage it was 6 to 13 ms and 69 to 96 ms.
+- **The generators had CPU time left** on average: their two threads took 0.8 to 0.9 cores, and 1.7 of 4 were idle. The hypervisor took half of the time of the slowest. Arrivals were late by 2.7 s at p99, nearly all after the heal, when sessions waited for up to 5 s.
+- **The check took 15 minutes** on 8 cores, and needed 9 GB of swap beside 32 GB of memory.
+
+Not tried: more cores, a tick of 1 ms at this size, one walk of the row cache for all shards, and a limit on the catch-ups that a busy source serves at once.
 
 ## 1,000 machines
 
