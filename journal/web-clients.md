@@ -46,3 +46,12 @@ Three alternating runs on loopback, with three nodes and no WAN delay, on a shar
 
 The server shares the client's transport, so it needs Netty's own types. A separate shaded module would have changed what `-pl client -am install` installs. The main jar is therefore shaded, and the
 other modules use the classifier `unshaded`. The servlet API is not on a node's class path, which broke the load generator's preloading of all client classes.
+
+## The slowest request when a site fails
+
+`testing/libraries/run` sends a buyer's requests through a shop in each language while its site fails. These are the slowest requests in each of three runs, with three sites on a heavily loaded host:
+
+| fault | WSGI | Express | Spring Boot |
+| --- | --- | --- | --- |
+| power loss | 1.1 s | 1.2 to 1.4 s | 0.2 to 0.4 s |
+| partition | 0.4 to 1.7 s | 0.4 to 2.1 s | 1.4 to 2.8 s |
