@@ -97,7 +97,8 @@ At 4f2c65f0, or for 47 of them at d043dcb8 with the fix of a0df8fac, 96 of the 1
 | `single_volume_pods read_only ephemeral` | Those layouts are refused. The supported one needs `--single-volume` and `cluster create` |
 | `slow_reader_without_epoll` | A node refuses to start without epoll |
 
-Ten of the 96 pass only after their hello offers wire version 3. One of those, `catch_up_under_load`, must also read `decided_through` in place of `complete` from a node's diagnostics.
+Ten of the 96 pass only after their hello offers wire version 3. One of those, `catch_up_under_load`, showed that a rename had changed a field of a node's diagnostics, and passes from 552387ba on.
+The 18 reproductions of disks and images had the same results again at 31d65297.
 A script that emulates a reboot must touch the batch counter as well as delete its copy in `/dev/shm`; `promise_overtakes_published_gap` passes either way.
 
 ## Results of transactions
