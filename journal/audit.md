@@ -489,3 +489,36 @@ These verdicts come from reading the changes.
 | `RequestForwardingTest` for an expected failure; `testing/containers/run`; a reboot in `promise_overtakes_published_gap` | stricter |
 | `second_disk_loss` with twice the keys and a limited copy rate | as strict: the rebuild had become too fast for the second fault to hit it |
 | `PendingImportDeletionTest` asserts a fence in place of a duration | as strict, unless the node has counted a fence before the kill |
+
+## The final audit
+
+**No lost write, wrong answer or crash. Two of the six runs of `bin/audit` failed, both on refusals.** Neither was repeated or fixed.
+The last change of the product, 552387ba, differs from 1c63d000 only in two JSON field names. Up to eight clusters shared 22 cores with other jobs, at a load average of 10 to 80.
+Together the runs began all 43 scenarios, and had 1,653,171 plain operations and 72,915 replies on the ledger's partitions.
+
+| seed | code | sites | scenarios | plain operations | had to succeed: plain, transactions | slowest convergence | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 44001 | 1c63d000 | 5 | 16: disks, clocks, links, overlapping faults | 499,467 | 95,515; 2,941 | 9.4 s | passed |
+| 44002 | 1c63d000 | 6, with TLS | 13: outages, rebuilds, damage, laggards | 400,462 | 73,074; 2,107 | 14.1 s | **2 `AVOIDABLE_READ_REFUSAL`** |
+| 44009 | 1c63d000 | 5 | a drain, a dead node, a backup, a chain of backups | 269,205 | 11,408; 282 | 1.4 s | **stopped: a backup failed** |
+| 44010, 44011 | 552387ba | 5 | the 7 that 44009 did not reach: topology changes and rollbacks | 411,801 | 4,304; 22 | 0.7 s | passed |
+| 44012 | 552387ba | 6 | the 3 that 44002 did not reach: two groups killed or paused, two halves | 72,236 | 5,814; 325 | 3.9 s | passed |
+
+- **44002.** In `ROLLING_OUTAGE`, eu1 resumed 0.25 s before a group was paused, while ap1 was cut off. About 4 s later it refused two reads of one partition with `REPLICA_BEHIND`, for the stream of ap1.
+  The guarantees state a limit for overlapping outages, but the rule's exemption for it did not match. The cause was not traced.
+- **44009.** In `BACKUP_CHAIN`, node 0 was wiped 1 s after node 5 had started from a power loss. `backup create` exited with status 1 after 60 s: "stored values may depend on writes of node 5 that the reachable replicas of shard 6 lack".
+  Only node 0 was down. Probably node 5 could not close its restart gap without it; that was not confirmed. The chain's restore did not run.
+
+All scripts passed at 1c63d000:
+
+| script | seed | extent |
+| --- | --- | --- |
+| `power_loss.py` | 44003 (ext4), 44004 (XFS) | 10 power losses, 717 reverted blocks, 249,026 acknowledged writes |
+| `backups.py` | 44006 | 11 backups to S3 under 9 kinds of faults, pruning and a restore; 100,146 writes |
+| `expiry.py` | 44007 | 1,114 races with an expiry, 1,568 pairs of lock holders, 108 reads of an old cursor |
+| `failover.py` | 44005 | 11,772 puts, of which none failed, and 5,511 increments |
+| `feed.py` | 44008 | 24,253 changes and 34 listings |
+| `delayed_writes.py`, `lost_shard.py old-volume 130`, `bin/audit batches` | | the last with 76,228 successful calls |
+
+**Not judged:** the 12 sites of the reference topology, several nodes at a site from the start, and separate machines; the Node package, the web middleware and the feed through Java under faults;
+images, clones and memory snapshots; rolling upgrades; latency; leaks; data larger than memory; a torn 4 KiB block; any S3 server but SeaweedFS.
