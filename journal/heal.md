@@ -151,8 +151,13 @@ them (`AntiEntropy`). The protocol does not rely on it.
 
 ## Remaining bottlenecks
 
+The final comparison ran the code of 8288ca15, before its rebase, against 0.3.0. The steady shares of 0.3.0 are means of its seconds, without the required refusals, since its report has no such field.
+
 | missed target | bottleneck |
 | --- | --- |
-| 400,000 ops/s, steady seconds: 86 to 93% | While healthy, 5 to 25% of the writes missed, and 3 to 7% do since a late log batch wakes the loop. In the outage the nearest survivor of three sites serves over 100,000 ops/s on one loop. The heal's backlog lasts until its eighth second |
-| 48,000 ops/s, whole run | The budget counts a node as live from its heal. It listens after 1.5 s, joins after 3 s and has its rows after 4.5 s (five sites) |
-| efficiency: 1.03 and 0.91 times that of 0.3.0 at the two rates, by the medians | At 48,000 ops/s the loops take 60% of the CPU time, with a flat profile of which a third is sockets and sleeping. The log's threads take 20%, and the optimizing compiler 13% even without a restart |
+| 400,000 ops/s, steady seconds: 94.2%, and 16.5% in the worst | The heal's backlog lasts until its seventh second, and the nodes take 16 cores in its first ten. In the outage the nearest survivor of three sites serves over 100,000 ops/s on one loop |
+| 48,000 ops/s, one run of three | Its virtual CPUs waited 103 s for the host. In the others the four seconds after the heal are two thirds of the misses: the budget counts a node as live from its heal |
+| efficiency: 1.00 times that of 0.3.0 by the medians at 48,000 ops/s, and 1.01 in one pair at 400,000 | At 48,000 ops/s the loops take about 60% of the CPU time, with a flat profile of which a third is sockets and sleeping. The log's threads and the compilers take most of the rest |
+
+The [compiler options](jit-compilation.md#branch-profiles-once-the-training-has-an-outage), which saved 4 to 10% side by side on a loaded Intel host, do not show in this comparison on a quiet AMD one. Either they gain nothing
+there, or other changes cost as much; that was not separated. From ten seconds after the heal the nodes took 3.8 to 3.9 cores, against 3.1 to 3.7 for 0.3.0, and 2.7 to 3.5 before the outage. That is where to look next.
