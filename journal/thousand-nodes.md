@@ -23,7 +23,8 @@ the machine kept running, so it recovers as after a reboot.
 The script's first check of the Redis writes was wrong: it read them in another site's session 0.1 s after the last one, and reported three as missing. It now waits 3 s.
 
 A later check of the script at ad70787b had 36 nodes and 1,500 ops/s, at a load average of up to 125. It had no violation, but **11,739 avoidable refusals** in 257,000 operations, and convergence was proved after **55 s**.
-Refusals began before the outage. The nodes now share one scheduling group, which gets a small share of an overloaded host; that is the probable cause, and no run on an idle host has confirmed it.
+Refusals began before the outage. The nodes now share one scheduling group, which gets a small share of an overloaded host; that is the probable cause.
+At 552387ba and a load average of about 10, one run of that size had no violation and no avoidable refusal, proved convergence after 2.8 s, and completed a backup during the faults.
 
 ## The question that one machine leaves
 
