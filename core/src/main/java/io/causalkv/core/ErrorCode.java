@@ -34,6 +34,12 @@ public enum ErrorCode {
     UNREACHABLE(15, true),
     /** A scan or multi-get found no consistent snapshot within its round limit. */
     SNAPSHOT_CONTENDED(16, true),
+    /** The attempt arrived after the cluster time that it names as its deadline. It had no effect. */
+    DEADLINE_PASSED(17, true),
+    /** The write's version conflicts with a committed transaction. The attempt had no effect. */
+    WRITE_CONFLICT(18, true),
+    /** The put would add a field to an empty hash that still has an expiry, which only a transaction can end. */
+    TRANSACTION_REQUIRED(19, true),
     KEY_TOO_LARGE(32, false),
     VALUE_TOO_LARGE(33, false),
     FRAME_TOO_LARGE(34, false),

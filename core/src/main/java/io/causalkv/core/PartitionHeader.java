@@ -18,9 +18,10 @@ import org.jspecify.annotations.Nullable;
 public record PartitionHeader(long clearedThrough, long expiry, long writeTime) {
     public static final PartitionHeader NONE = new PartitionHeader(0, Versioned.NO_EXPIRY, 0);
 
-    // Neither is valid UTF-8, and both sort after every text.
+    // None is valid UTF-8, and all sort after every text.
     private static final byte[] HEADER_SORT_KEY = HexFormat.of().parseHex("ffff9d41c7e20801");
     private static final byte[] TIMER_SORT_KEY = HexFormat.of().parseHex("ffff9d41c7e20802");
+    private static final byte[] TOMBSTONE_SORT_KEY = HexFormat.of().parseHex("ffff9d41c7e20803");
     private static final int VALUE_BYTES = 2 * Long.BYTES;
 
     /** Returns whether the partition key of {@code key} is short enough for the reserved sort keys. */
@@ -36,6 +37,15 @@ public record PartitionHeader(long clearedThrough, long expiry, long writeTime) 
         return key.withSortKey(TIMER_SORT_KEY);
     }
 
+    /** Returns the key of the partition tombstone of feature level 6, which deletes every field with a lower version. */
+    public static Key createTombstoneKey(Key key) {
+        return key.withSortKey(TOMBSTONE_SORT_KEY);
+    }
+
+    public static boolean isTombstoneKey(Key key) {
+        return hasSortKey(key, TOMBSTONE_SORT_KEY);
+    }
+
     public static boolean isHeaderKey(Key key) {
         return hasSortKey(key, HEADER_SORT_KEY);
     }
@@ -45,7 +55,7 @@ public record PartitionHeader(long clearedThrough, long expiry, long writeTime) 
     }
 
     public static boolean isReservedKey(Key key) {
-        return isHeaderKey(key) || isTimerKey(key);
+        return isHeaderKey(key) || isTimerKey(key) || isTombstoneKey(key);
     }
 
     public static boolean isFieldKey(Key key) {

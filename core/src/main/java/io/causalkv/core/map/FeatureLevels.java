@@ -8,11 +8,16 @@ package io.causalkv.core.map;
  * ClusterProperties#featureLevel()} has reached that level. Its nodes can therefore replace older ones one at a time.
  */
 public record FeatureLevels(int min, int max) {
-    public static final FeatureLevels SUPPORTED = new FeatureLevels(4, 5);
+    public static final FeatureLevels SUPPORTED = new FeatureLevels(4, 6);
 
     /** Returns whether every node of {@code map} understands the messages and stored formats of level 5. */
     public static boolean hasLevel5(ClusterMap map) {
         return map.getProperties().featureLevel() >= 5;
+    }
+
+    /** Returns whether every node of {@code map} understands the messages and stored formats of level 6. */
+    public static boolean hasLevel6(ClusterMap map) {
+        return map.getProperties().featureLevel() >= 6;
     }
 
     /** Returns the message of the refusal of {@code feature} under {@code map}, which is below level 5. */

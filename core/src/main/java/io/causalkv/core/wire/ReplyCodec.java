@@ -90,8 +90,8 @@ public final class ReplyCodec {
         } else if (reply instanceof Reply.Changes changes) {
             ShardReadCodec.writeChanges(writeHeader(output, CHANGES, reply), changes);
         } else if (reply instanceof Reply.Failure failure) {
-            writeString(
-                    writeHeader(output, FAILURE, reply).writeByte(failure.code().getNumber()), failure.message());
+            ErrorCode code = wireVersion.toKnownCode(failure.code());
+            writeString(writeHeader(output, FAILURE, reply).writeByte(code.getNumber()), failure.message());
             int flags = (failure.canWait() ? CAN_WAIT_FLAG : 0)
                     | (failure.refusesLastResort() ? REFUSES_LAST_RESORT_FLAG : 0);
             if (flags != 0) {

@@ -111,7 +111,14 @@ public sealed interface Request {
      * @param snapshotId {@link #SINGLE_PAGE}, {@link #NEW_SNAPSHOT}, or the id of the snapshot to continue
      */
     record Scan(
-            long id, KeyRange range, int limit, Context context, boolean lastResort, boolean stable, long snapshotId)
+            long id,
+            KeyRange range,
+            int limit,
+            Context context,
+            boolean lastResort,
+            boolean stable,
+            long snapshotId,
+            ScanMode mode)
             implements WithContext {
         /** The snapshot covers only the reply, which is a {@link Reply.Page}. */
         public static final long SINGLE_PAGE = 0;
@@ -123,9 +130,20 @@ public sealed interface Request {
             this(id, range, limit, context, lastResort, false, SINGLE_PAGE);
         }
 
+        public Scan(
+                long id,
+                KeyRange range,
+                int limit,
+                Context context,
+                boolean lastResort,
+                boolean stable,
+                long snapshotId) {
+            this(id, range, limit, context, lastResort, stable, snapshotId, ScanMode.MASKED);
+        }
+
         @Override
         public Request withContext(Context changed) {
-            return new Scan(id, range, limit, changed, lastResort, stable, snapshotId);
+            return new Scan(id, range, limit, changed, lastResort, stable, snapshotId, mode);
         }
     }
 
@@ -169,8 +187,15 @@ public sealed interface Request {
      * @param items of one partition, in ascending key order, and with one version
      * @param backdated whether the version may be at or below a position of {@code context}. The sender has then
      *     verified that it exceeds every version of the keys in the session's causal past
+     * @param deadlineMicros the cluster time from which the items' times to live count, or 0. An origin whose time is later
+     *     refuses the attempt with {@link io.causalkv.core.ErrorCode#DEADLINE_PASSED}. From feature level 6
      */
-    record Write(long id, List<WriteItem> items, Context context, boolean backdated) implements WithContext {
+    record Write(long id, List<WriteItem> items, Context context, boolean backdated, long deadlineMicros)
+            implements WithContext {
+        public Write(long id, List<WriteItem> items, Context context, boolean backdated) {
+            this(id, items, context, backdated, 0);
+        }
+
         public Write(long id, Key key, byte @Nullable [] value, Version version, Context context) {
             this(id, key, value, version, context, false);
         }
@@ -225,7 +250,7 @@ public sealed interface Request {
 
         @Override
         public Request withContext(Context changed) {
-            return new Write(id, items, changed, backdated);
+            return new Write(id, items, changed, backdated, deadlineMicros);
         }
     }
 
@@ -236,7 +261,12 @@ public sealed interface Request {
      * @param sessionStartMicros the leader refuses the transaction if this is not after an accepted loss in its partition, since a
      *     client that refused the reply (see {@link Reply#lossMicros}) could not undo the writes
      */
-    record Transact(long id, Transaction transaction, Context context, long sessionStartMicros) implements WithContext {
+    record Transact(long id, Transaction transaction, Context context, long sessionStartMicros, AttemptBounds bounds)
+            implements WithContext {
+        public Transact(long id, Transaction transaction, Context context, long sessionStartMicros) {
+            this(id, transaction, context, sessionStartMicros, AttemptBounds.NONE);
+        }
+
         /** Creates the request of a session that no accepted loss affects. */
         public Transact(long id, Transaction transaction, Context context) {
             this(id, transaction, context, Long.MAX_VALUE);
@@ -249,7 +279,7 @@ public sealed interface Request {
 
         @Override
         public Request withContext(Context changed) {
-            return new Transact(id, transaction, changed, sessionStartMicros);
+            return new Transact(id, transaction, changed, sessionStartMicros, bounds);
         }
     }
 
@@ -263,6 +293,16 @@ public sealed interface Request {
 
     /** An administrative command, answered by {@link Reply.AdminResult}. The command defines its payloads. */
     record Admin(long id, String command, byte[] payload) implements Request {}
+
+    /** Which rows a {@link Scan} returns. Below feature level 6, every scan is {@link #UNMASKED}. */
+    enum ScanMode {
+        /** The items that the partition's header and tombstone have not deleted. */
+        MASKED,
+        /** The stored rows, whatever the partition's header and tombstone say. */
+        UNMASKED,
+        /** As MASKED, but only the first field, however many deleted ones precede it. */
+        FIRST_FIELD
+    }
 
     /** Which version a {@link Get} returns. */
     enum ReadMode {

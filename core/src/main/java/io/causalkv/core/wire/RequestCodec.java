@@ -20,6 +20,7 @@ import static io.causalkv.core.wire.Fields.writeVersion;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
+import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -46,11 +47,16 @@ public final class RequestCodec {
     private static final int FETCH_MAP_CHUNKS = 9;
     private static final int WRITE_BATCH = 80;
     private static final int TRANSACT = 170;
+    private static final int TRANSACT_WITH_BOUNDS = 171;
     private static final int LIST_PARTITIONS = 230;
     private static final int READ_CHANGES = 231;
     private static final int LAST_RESORT_FLAG = 1;
     private static final int STABLE_FLAG = 2;
     private static final int DESCENDING_FLAG = 4;
+    private static final int UNMASKED_FLAG = 8;
+    private static final int FIRST_FIELD_FLAG = 16;
+    private static final int BACKDATED_FLAG = 1;
+    private static final int DEADLINE_FLAG = 2;
     private static final List<Request.ReadMode> READ_MODES = List.of(Request.ReadMode.values());
 
     private RequestCodec() {}
@@ -70,8 +76,12 @@ public final class RequestCodec {
                 writeVersion(output, write.version());
             }
             writeContext(output, write.context());
-            if (write.backdated()) {
-                output.writeBoolean(true);
+            int flags = (write.backdated() ? BACKDATED_FLAG : 0) | (write.deadlineMicros() == 0 ? 0 : DEADLINE_FLAG);
+            if (flags != 0) {
+                output.writeByte(flags);
+            }
+            if (write.deadlineMicros() != 0) {
+                output.writeLong(write.deadlineMicros());
             }
         } else if (request instanceof Request.Scan scan) {
             Key end = scan.range().end();
@@ -80,14 +90,21 @@ public final class RequestCodec {
             writeVarLong(output, scan.limit());
             writeContext(output, scan.context());
             output.writeByte(toReadFlags(scan.lastResort(), scan.stable())
-                    | (scan.range().isDescending() ? DESCENDING_FLAG : 0));
+                    | (scan.range().isDescending() ? DESCENDING_FLAG : 0)
+                    | (scan.mode() == Request.ScanMode.UNMASKED ? UNMASKED_FLAG : 0)
+                    | (scan.mode() == Request.ScanMode.FIRST_FIELD ? FIRST_FIELD_FLAG : 0));
             if (scan.snapshotId() != Request.Scan.SINGLE_PAGE) {
                 output.writeLong(scan.snapshotId());
             }
         } else if (request instanceof Request.Transact transact) {
-            TransactionCodec.writeTransaction(writeHeader(output, TRANSACT, request), transact.transaction());
+            boolean hasBounds = !transact.bounds().equals(AttemptBounds.NONE);
+            TransactionCodec.writeTransaction(
+                    writeHeader(output, hasBounds ? TRANSACT_WITH_BOUNDS : TRANSACT, request), transact.transaction());
             writeContext(output, transact.context());
             output.writeLong(transact.sessionStartMicros());
+            if (hasBounds) {
+                AttemptBounds.writeBounds(output, transact.bounds());
+            }
         } else if (request instanceof Request.ListPartitions listing) {
             ShardReadCodec.writeListing(writeHeader(output, LIST_PARTITIONS, request), listing);
         } else if (request instanceof Request.ReadChanges read) {
@@ -127,16 +144,15 @@ public final class RequestCodec {
         return switch (type) {
             case GET -> readGet(input, id);
             case WRITE -> readWrite(input, id);
-            case WRITE_BATCH ->
-                new Request.Write(
-                        id,
-                        WriteItemCodec.readBatch(input, Limits.MAX_BATCH_ITEMS),
-                        readClientContext(input),
-                        input.isReadable() && input.readBoolean());
+            case WRITE_BATCH -> finishWrite(input, id, WriteItemCodec.readBatch(input, Limits.MAX_BATCH_ITEMS));
             case SCAN -> readScan(input, id);
-            case TRANSACT ->
+            case TRANSACT, TRANSACT_WITH_BOUNDS ->
                 new Request.Transact(
-                        id, TransactionCodec.readTransaction(input), readClientContext(input), input.readLong());
+                        id,
+                        TransactionCodec.readTransaction(input),
+                        readClientContext(input),
+                        input.readLong(),
+                        type == TRANSACT ? AttemptBounds.NONE : AttemptBounds.readBounds(input));
             case LIST_PARTITIONS -> ShardReadCodec.readListing(input, id);
             case READ_CHANGES -> ShardReadCodec.readFeedRead(input, id);
             case COMPACT -> new Request.Compact(id, readClientContext(input));
@@ -161,6 +177,7 @@ public final class RequestCodec {
                 || type == WRITE
                 || type == WRITE_BATCH
                 || type == TRANSACT
+                || type == TRANSACT_WITH_BOUNDS
                 || type == LIST_PARTITIONS
                 || type == READ_CHANGES
                 || type == COMPACT;
@@ -211,14 +228,15 @@ public final class RequestCodec {
         Key key = readKey(input);
         byte[] value = readValue(input);
         long expiry = Fields.readExpiry(input);
+        return finishWrite(input, id, List.of(new WriteItem(key, readVersion(input), value, expiry)));
+    }
+
+    /** Reads the fields that follow the items. */
+    private static Request finishWrite(ByteBuf input, long id, List<WriteItem> items) {
+        Context context = readClientContext(input);
+        int flags = input.isReadable() ? input.readByte() : 0;
         return new Request.Write(
-                id,
-                key,
-                value,
-                readVersion(input),
-                readClientContext(input),
-                input.isReadable() && input.readBoolean(),
-                expiry);
+                id, items, context, (flags & BACKDATED_FLAG) != 0, (flags & DEADLINE_FLAG) == 0 ? 0 : input.readLong());
     }
 
     private static Request readScan(ByteBuf input, long id) {
@@ -233,7 +251,15 @@ public final class RequestCodec {
                 context,
                 (flags & LAST_RESORT_FLAG) != 0,
                 (flags & STABLE_FLAG) != 0,
-                input.isReadable() ? input.readLong() : Request.Scan.SINGLE_PAGE);
+                input.isReadable() ? input.readLong() : Request.Scan.SINGLE_PAGE,
+                toScanMode(flags));
+    }
+
+    private static Request.ScanMode toScanMode(int flags) {
+        if ((flags & UNMASKED_FLAG) != 0) {
+            return Request.ScanMode.UNMASKED;
+        }
+        return (flags & FIRST_FIELD_FLAG) == 0 ? Request.ScanMode.MASKED : Request.ScanMode.FIRST_FIELD;
     }
 
     private static byte @Nullable [] readValue(ByteBuf input) {

@@ -12,9 +12,11 @@ import io.causalkv.core.InvalidInputException;
 public enum WireVersion {
     V2(2),
     /** Adds the revision and the expiry of a version. */
-    V3(3);
+    V3(3),
+    /** Adds the time bounds of writes and transactions, the scan modes, and the refusals of feature level 6. */
+    V4(4);
 
-    public static final WireVersion LATEST = V3;
+    public static final WireVersion LATEST = V4;
 
     private final int number;
 
@@ -24,6 +26,18 @@ public enum WireVersion {
 
     public int getNumber() {
         return number;
+    }
+
+    /**
+     * Returns {@code code}, or its substitute if a client of this version cannot decode it. After the substitute, a client
+     * repeats a write that no attempt has stored with a new version.
+     */
+    public ErrorCode toKnownCode(ErrorCode code) {
+        return switch (code) {
+            case DEADLINE_PASSED, WRITE_CONFLICT, TRANSACTION_REQUIRED ->
+                number >= V4.number ? code : ErrorCode.VERSION_EXPIRED;
+            default -> code;
+        };
     }
 
     /** Returns the version that a hello names, or throws {@link ErrorCode#UNSUPPORTED_VERSION}. */

@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.ClusterProperties;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -123,6 +128,35 @@ class WireVersionTest {
                     .isEqualTo(extended.get(index));
             assertThat(ByteBufUtil.hexDump(encodeFields(extended.get(index), WireVersion.V2)))
                     .isEqualTo(ByteBufUtil.hexDump(encodeFields(plain.get(index), WireVersion.V3)));
+        }
+    }
+
+    @Test
+    void decodesTheFieldsOfVersion4() {
+        Key key = Key.of("k", "p");
+        var transaction = new Transaction(List.of(), List.of(new Step.Read(key)), null);
+        List<WriteItem> items = List.of(new WriteItem(key, new Version(1, 2), null, Versioned.NO_EXPIRY));
+        var requests = new ArrayList<Request>(List.of(
+                new Request.Write(1, items, Context.EMPTY, false, 9),
+                new Request.Write(1, items, Context.EMPTY, true, 9),
+                new Request.Transact(1, transaction, Context.EMPTY, 4, new AttemptBounds(5, 0, 7))));
+        for (Request.ScanMode mode : Request.ScanMode.values()) {
+            requests.add(new Request.Scan(1, new KeyRange(key, null), 1, Context.EMPTY, true, false, 0, mode));
+        }
+
+        for (Request request : requests) {
+            assertThat(decodeRequest(encodeToHex(request))).isEqualTo(request);
+        }
+    }
+
+    @Test
+    void sendsOnlyTheErrorNumbersOfVersion3ToItsClients() {
+        for (ErrorCode code :
+                List.of(ErrorCode.DEADLINE_PASSED, ErrorCode.WRITE_CONFLICT, ErrorCode.TRANSACTION_REQUIRED)) {
+            var failure = new Reply.Failure(1, code, "");
+
+            assertThat(encodeFields(failure, WireVersion.V3).readByte()).isEqualTo((byte) 9);
+            assertThat(encodeFields(failure, WireVersion.V4).readByte()).isEqualTo((byte) code.getNumber());
         }
     }
 

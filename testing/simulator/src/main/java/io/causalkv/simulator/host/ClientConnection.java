@@ -67,7 +67,8 @@ final class ClientConnection implements Connection {
 
     private static List<Request.Write> splitItems(Request.Write write) {
         return write.items().stream()
-                .map(item -> new Request.Write(write.id(), List.of(item), write.context(), write.backdated()))
+                .map(item -> new Request.Write(
+                        write.id(), List.of(item), write.context(), write.backdated(), write.deadlineMicros()))
                 .toList();
     }
 
@@ -76,7 +77,14 @@ final class ClientConnection implements Connection {
             case Request.Get get -> new Request.Get(get.id(), get.key(), get.context(), get.mode(), true);
             case Request.Scan scan ->
                 new Request.Scan(
-                        scan.id(), scan.range(), scan.limit(), scan.context(), true, scan.stable(), scan.snapshotId());
+                        scan.id(),
+                        scan.range(),
+                        scan.limit(),
+                        scan.context(),
+                        true,
+                        scan.stable(),
+                        scan.snapshotId(),
+                        scan.mode());
             default -> request;
         };
     }

@@ -1,0 +1,26 @@
+# The formats of feature level 6
+
+## Problem
+
+The rules for hashes, transactions, repeats, expiry and restores need new fields in requests, in the register and in holds. Release 0.4.0 must
+keep working beside this one until `topology upgrade`, and its clients afterwards. A format cannot change once a cluster has written it.
+
+## Formats
+
+Each is written or sent only at level 6. An absent field means what it meant at level 5.
+
+| format | encoding | purpose |
+| --- | --- | --- |
+| partition tombstone | the reserved sort key `ffff9d41c7e20803` | one row deletes all older fields of a hash |
+| scan modes | the flags 8 (unmasked) and 16 (first field) of `Scan` | replicas apply a hash's header and tombstone |
+| bounds of a transaction's attempt | request type 171, with tagged fields (`AttemptBounds`) | version floor, deadline and the call's start |
+| deadline of a write | the flag 2 of `Write`, and 8 bytes | the time from which a time to live counts |
+| refusals | the error numbers 17 to 19, in wire version 4 | a passed deadline, a conflict with a transaction, a put that needs a transaction |
+
+## Options
+
+| option | result |
+| --- | --- |
+| the old partition tombstone's sort key | Rejected on paper: tombstones of level 5 would delete the fields that `HINCRBY` has created since, whose timestamps are a minute old |
+| trailing fields of type 170 | Rejected on paper: a peer message embeds the request, and a new type needs no look-ahead |
+| level 6 refuses clients of wire version 3 | Rejected: programs of 0.4.0 must keep working. They get the new refusals as `VERSION_EXPIRED`, after which they take a new version |
