@@ -131,9 +131,9 @@ class MapRulesTest {
             assertThat(sendHelloWithLevels(cluster, 2, 2))
                     .asString()
                     .contains("UNSUPPORTED_VERSION", "supports feature level 2", "upgrade steps");
-            assertThat(sendHelloWithLevels(cluster, 6, 7))
+            assertThat(sendHelloWithLevels(cluster, 7, 8))
                     .asString()
-                    .contains("UNSUPPORTED_VERSION", "supports feature levels 6 to 7");
+                    .contains("UNSUPPORTED_VERSION", "supports feature levels 7 to 8");
         }
     }
 
