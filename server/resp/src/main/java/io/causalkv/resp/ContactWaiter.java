@@ -43,6 +43,7 @@ final class ContactWaiter {
         if (pollCount == 2 && presence.needsProbe()) {
             execution.sendProbe();
         }
+        execution.reportContactWait();
         execution.scheduleStep(attempt, POLL_MILLIS);
     }
 }

@@ -2,6 +2,7 @@ package io.causalkv.resp;
 
 import io.causalkv.core.ErrorCode;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,21 @@ sealed interface RespValue {
     @SuppressWarnings("ArrayRecordComponent")
     record Bulk(byte @Nullable [] bytes) implements RespValue {}
 
-    /** Text for a person to read. */
-    record Verbatim(String text) implements RespValue {}
+    /** A value of a type that only RESP3 has. {@code bytes} are its content in RESP3. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Typed(Type type, byte[] bytes) implements RespValue {
+        /** Returns the bulk string that replaces it in RESP2. */
+        byte[] toBulkBytes() {
+            return type == Type.VERBATIM ? Arrays.copyOfRange(bytes, Math.min(4, bytes.length), bytes.length) : bytes;
+        }
+    }
+
+    enum Type {
+        DOUBLE,
+        BIG_NUMBER,
+        /** Text for a person to read, after three letters for its format and a colon. */
+        VERBATIM
+    }
 
     record Aggregate(Kind kind, List<RespValue> elements) implements RespValue {
         /** The reply of an EXEC whose watched key has changed. */
@@ -45,17 +59,22 @@ sealed interface RespValue {
                 + switch (this) {
                     case Bulk bulk -> bulk.bytes == null ? 0 : bulk.bytes.length;
                     case ErrorReply error -> error.text.length();
-                    case Verbatim verbatim -> verbatim.text.length();
+                    case Typed typed -> typed.bytes.length;
+                    case Status status -> status.text.length();
                     case Aggregate aggregate ->
                         aggregate.elements.stream()
                                 .mapToLong(RespValue::getByteCount)
                                 .sum();
-                    case Status _, Numeric _ -> 0;
+                    case Numeric _ -> 0;
                 };
     }
 
     static RespValue ofText(String text) {
         return new Bulk(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    static RespValue ofVerbatimText(String text) {
+        return new Typed(Type.VERBATIM, ("txt:" + text).getBytes(StandardCharsets.UTF_8));
     }
 
     static ErrorReply ofError(String text) {

@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
@@ -58,10 +59,17 @@ final class ScriptPartition {
         return writeSteps;
     }
 
-    /** Returns the reply to a command of the script, or throws {@link InvalidInputException}. */
+    /**
+     * Returns the reply to a command of the script, which may be an error that Redis gives too.
+     *
+     * @throws InvalidInputException if Redis would run the command, so that the script has no meaning without it
+     */
     RespValue runCommand(List<byte[]> arguments) {
         Call call = CommandTable.createCall(arguments);
         if (call.command() instanceof Command.Refused refused) {
+            if (CommandTable.findEntry(call.name()) == null) {
+                throw Fields.createMalformed(refused.error().text().replaceFirst("^ERR ", ""));
+            }
             return refused.error();
         }
         if (call.name().equals("TIME")) {
@@ -79,7 +87,15 @@ final class ScriptPartition {
             throw Fields.createMalformed(
                     "a script can use only one key, which must be KEYS[1]; use the fields of one hash");
         }
-        Plan plan = factory.createPlan(arguments, time);
+        Plan plan;
+        try {
+            plan = factory.createPlan(arguments, time);
+        } catch (InvalidInputException e) {
+            if (e.getCode() != ErrorCode.INVALID_REQUEST) {
+                throw e;
+            }
+            return RespErrors.createError(e, false);
+        }
         return plan.replyBuilder()
                 .apply(plan.steps().isEmpty() ? List.of() : runSteps(new Transaction(List.of(), plan.steps())));
     }

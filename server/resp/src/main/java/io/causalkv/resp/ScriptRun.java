@@ -3,7 +3,6 @@ package io.causalkv.resp;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
-import io.causalkv.core.WriteItem;
 import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.StepResult;
@@ -12,15 +11,19 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.server.security.Right;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One EVAL or EVALSHA. A transaction reads the key's partition, the script runs on that copy, and a second transaction repeats its
  * writes if the partition is unchanged. Otherwise all three are repeated.
  */
 final class ScriptRun {
-    private static final long TIMEOUT_NANOS = 5_000_000_000L;
+    private static final long TIMEOUT_MILLIS = 5000;
+    private static final int ITEM_OVERHEAD_BYTES = 160;
     private static final long MAX_BACKOFF_MILLIS = 200;
 
     private final Execution execution;
@@ -28,17 +31,30 @@ final class ScriptRun {
     private final byte[] source;
     private final List<byte[]> keys;
     private final List<byte[]> arguments;
-    private final long deadlineNanos;
+    private final Runnable firstStep;
+    private @Nullable Key queueKey;
     private long backoffMillis = 5;
 
-    private ScriptRun(
-            Execution execution, byte[] source, List<byte[]> keys, List<byte[]> arguments, long deadlineNanos) {
+    /** A transaction has a timeout of its own, whose error names the cause and whether it may have written. */
+    private boolean isInTransaction;
+
+    private volatile boolean hasTimedOut;
+
+    private ScriptRun(Execution execution, byte[] source, List<byte[]> keys, List<byte[]> arguments) {
         this.execution = execution;
         scripts = execution.getServer().getScripts();
         this.source = source;
         this.keys = keys;
         this.arguments = arguments;
-        this.deadlineNanos = deadlineNanos;
+        firstStep = () -> execution.runStep(this::readPartition);
+        Future<?> timer =
+                execution.getServer().scheduleTimer(() -> execution.runStep(this::handleTimeout), TIMEOUT_MILLIS);
+        execution.setEndListener(() -> {
+            timer.cancel(false);
+            leaveQueue();
+        });
+        // That wait may be for an earlier command of the connection, which may wait for the key.
+        execution.setContactWaitListener(this::leaveQueue);
     }
 
     static void runEval(Execution execution, List<byte[]> arguments) {
@@ -60,11 +76,12 @@ final class ScriptRun {
     /** Runs SCRIPT LOAD. */
     static void runLoad(Execution execution, List<byte[]> arguments) {
         execution.getPrincipal().checkAnyRight();
-        Scripts scripts = execution.getServer().getScripts();
-        String digest = scripts.cacheSource(arguments.get(2));
-        scripts.runScript(
+        String digest = execution.getServer().getScripts().cacheSource(arguments.get(2));
+        var run = new ScriptRun(execution, arguments.get(2), List.of(), List.of());
+        run.scripts.runScript(
                 execution,
-                () -> LuaScript.runScript(arguments.get(2), null, List.of(), _ -> RespValue.Status.OK),
+                () -> run.hasTimedOut,
+                process -> process.runScript(run.source, null, List.of(), _ -> RespValue.Status.OK),
                 reply ->
                         execution.finishWith(reply instanceof RespValue.ErrorReply ? reply : RespValue.ofText(digest)));
     }
@@ -88,9 +105,8 @@ final class ScriptRun {
         }
         List<byte[]> keys = arguments.subList(3, 3 + (int) keyCount);
         List<byte[]> values = arguments.subList(3 + keys.size(), arguments.size());
-        long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
         if (keys.isEmpty()) {
-            new ScriptRun(execution, source, keys, values, deadlineNanos).evaluateScript(List.of());
+            new ScriptRun(execution, source, keys, values).evaluateScript(List.of());
             return;
         }
         if (!keys.stream().allMatch(key -> Arrays.equals(key, keys.getFirst()))) {
@@ -98,21 +114,31 @@ final class ScriptRun {
         }
         Key key = RedisKeys.toStringKey(keys.getFirst());
         execution.checkRight(key, Right.READ);
-        Scripts scripts = execution.getServer().getScripts();
-        execution.setEndListener(() -> scripts.releaseKey(key));
-        var run = new ScriptRun(execution, source, keys, values, deadlineNanos);
-        scripts.acquireKey(key, () -> execution.runStep(run::readPartition));
+        new ScriptRun(execution, source, keys, values).joinQueue(key);
+    }
+
+    private void joinQueue(Key key) {
+        queueKey = key;
+        scripts.addRun(key, firstStep);
+    }
+
+    private void leaveQueue() {
+        if (queueKey != null) {
+            scripts.removeRun(queueKey, firstStep);
+        }
     }
 
     private void readPartition() {
-        checkDeadline();
+        isInTransaction = true;
         execution.releaseAllMemory();
         TransactionSender.sendTransaction(
                 execution,
                 ScriptPartition.createRead(RedisKeys.toStringKey(keys.getFirst())),
                 outcome -> {
+                    finishTransaction();
                     execution.reserveMemory(outcome.results().get(1).items().stream()
-                            .mapToLong(WriteItem::getByteCount)
+                            .mapToLong(
+                                    item -> ITEM_OVERHEAD_BYTES + item.key().getEncoded().length + item.getByteCount())
                             .sum());
                     evaluateScript(outcome.results());
                 },
@@ -122,11 +148,9 @@ final class ScriptRun {
     private void evaluateScript(List<StepResult> snapshot) {
         execution.queryTime(true, time -> {
             var partition = new ScriptPartition(keys.isEmpty() ? null : keys.getFirst(), snapshot, time);
-            Supplier<RespValue> script = () -> {
-                checkDeadline();
-                return LuaScript.runScript(source, keys, arguments, partition::runCommand);
-            };
-            scripts.runScript(execution, script, reply -> {
+            Function<LuaProcess, RespValue> script =
+                    process -> process.runScript(source, keys, arguments, partition::runCommand);
+            scripts.runScript(execution, () -> hasTimedOut, script, reply -> {
                 execution.reserveMemory(reply.getByteCount());
                 if (partition.getWriteSteps().isEmpty()) {
                     execution.finishWith(reply);
@@ -139,6 +163,7 @@ final class ScriptRun {
 
     /** As in Redis, the writes before an error of the script stay. */
     private void commitWrites(List<Step> steps, long digest, RespValue reply) {
+        isInTransaction = true;
         var unchanged = new Condition.PartitionUnchanged(steps.getFirst().key(), digest);
         TransactionSender.sendTransaction(
                 execution,
@@ -147,16 +172,28 @@ final class ScriptRun {
                     if (outcome.isApplied()) {
                         execution.finishWith(reply);
                     } else {
+                        finishTransaction();
                         execution.scheduleStep(
-                                this::readPartition, ThreadLocalRandom.current().nextLong(backoffMillis));
+                                () -> joinQueue(Objects.requireNonNull(queueKey)),
+                                ThreadLocalRandom.current().nextLong(backoffMillis));
                         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
                     }
                 },
                 execution::finishWithFailure);
     }
 
-    private void checkDeadline() {
-        if (System.nanoTime() - deadlineNanos > 0) {
+    private void finishTransaction() {
+        isInTransaction = false;
+        checkTimeout();
+    }
+
+    private void handleTimeout() {
+        hasTimedOut = true;
+        checkTimeout();
+    }
+
+    private void checkTimeout() {
+        if (hasTimedOut && !isInTransaction) {
             throw new InvalidInputException(
                     ErrorCode.SNAPSHOT_CONTENDED,
                     "the script has written nothing, because other scripts or writes of its key held it up for 5 s");

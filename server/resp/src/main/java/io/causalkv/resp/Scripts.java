@@ -1,52 +1,45 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Fields;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The script cache of a node, the thread that runs its scripts, and the order of the scripts of each key. */
+/** The script cache of a node, the thread and the processes that run its scripts, and the order of the scripts of each key. */
 final class Scripts {
     static final int MAX_SOURCE_BYTES = 256 << 10;
 
     private static final int MAX_CACHED_BYTES = 8 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-    /** Lua nests up to 200 calls of C functions, some with a buffer of 8 KiB. */
-    private static final long STACK_BYTES = 16 << 20;
+    private static final int MAX_PROCESS_COUNT = 8;
 
     private final RespServer server;
     private final LinkedHashMap<String, byte[]> sourcesByDigest = new LinkedHashMap<>(16, 0.75f, true);
-    private final Map<Key, Queue<Runnable>> waitingRunsByKey = new HashMap<>();
 
-    /** Its thread ends when it is idle. */
-    private final Executor executor = new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform()
-                    .name("redis-script")
-                    .daemon()
-                    .stackSize(STACK_BYTES)
-                    .factory());
+    /** The first run of a key is the one that proceeds. */
+    private final Map<Key, SequencedSet<Runnable>> runsByKey = new HashMap<>();
+
+    /** Only the scripts' thread uses it. A script that takes over its process gains no other user's data. */
+    private final LinkedHashMap<String, LuaProcess> processesByUser = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final Executor executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("redis-script").daemon().factory());
 
     private long cachedBytes;
 
@@ -75,41 +68,73 @@ final class Scripts {
         return sourcesByDigest.get(Arguments.toText(digest).toLowerCase(Locale.ROOT));
     }
 
-    /** Runs {@code script} on the scripts' thread, and then the next step of {@code execution} with its reply. */
-    void runScript(Execution execution, Supplier<RespValue> script, Consumer<RespValue> step) {
+    /**
+     * Runs {@code script} on the scripts' thread, and then the next step of {@code execution} with its reply.
+     *
+     * @param isAbandoned whether the script need not start; asked on that thread
+     */
+    void runScript(
+            Execution execution,
+            BooleanSupplier isAbandoned,
+            Function<LuaProcess, RespValue> script,
+            Consumer<RespValue> step) {
         ClusterMap map = server.getMap();
+        String userName = execution.getPrincipal().getName();
         executor.execute(() -> {
+            if (isAbandoned.getAsBoolean()) {
+                return;
+            }
             try {
                 RedisKeys.bindMap(map);
-                RespValue reply = script.get();
+                RespValue reply = script.apply(getProcess(userName));
                 execution.submitStep(() -> step.accept(reply));
             } catch (RuntimeException | Error e) {
                 execution.submitStep(() -> {
-                    throw e instanceof RuntimeException exception
-                            ? exception
-                            : new IllegalStateException("the script has failed", e);
+                    throw switch (e) {
+                        case InvalidInputException refusal ->
+                            new InvalidInputException(
+                                    refusal.getCode(), "the script has written nothing, because " + e.getMessage());
+                        default -> new IllegalStateException("the script has failed", e);
+                    };
                 });
             }
         });
     }
 
-    /** Runs {@code run} once the earlier ones of {@code key} have called {@link #releaseKey}, since all but one would have to be repeated. */
-    void acquireKey(Key key, Runnable run) {
-        Queue<Runnable> waitingRuns = waitingRunsByKey.putIfAbsent(key, new ArrayDeque<>());
-        if (waitingRuns == null) {
+    /** Runs {@code run} once the earlier ones of {@code key} are removed, since all but one would have to be repeated. */
+    void addRun(Key key, Runnable run) {
+        SequencedSet<Runnable> runs = runsByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>());
+        runs.add(run);
+        if (runs.getFirst() == run) {
             run.run();
-        } else {
-            waitingRuns.add(run);
         }
     }
 
-    void releaseKey(Key key) {
-        Runnable next = Objects.requireNonNull(waitingRunsByKey.get(key)).poll();
-        if (next == null) {
-            waitingRunsByKey.remove(key);
-        } else {
-            server.submitTask(next);
+    /** Has no effect if {@code run} is removed already. */
+    void removeRun(Key key, Runnable run) {
+        SequencedSet<Runnable> runs = runsByKey.get(key);
+        if (runs == null) {
+            return;
         }
+        boolean wasFirst = runs.getFirst() == run;
+        runs.remove(run);
+        if (runs.isEmpty()) {
+            runsByKey.remove(key);
+        } else if (wasFirst) {
+            server.submitTask(runs.getFirst());
+        }
+    }
+
+    private LuaProcess getProcess(String userName) {
+        LuaProcess process = processesByUser.get(userName);
+        if (process == null || !process.isAlive()) {
+            process = LuaProcess.startProcess();
+            processesByUser.put(userName, process);
+        }
+        if (processesByUser.size() > MAX_PROCESS_COUNT) {
+            processesByUser.pollFirstEntry().getValue().close();
+        }
+        return process;
     }
 
     private static String computeDigest(byte[] source) {

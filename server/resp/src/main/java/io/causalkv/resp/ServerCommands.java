@@ -55,7 +55,7 @@ final class ServerCommands {
         RespServer server = client.getServer();
         Set<String> names = arguments.stream().skip(1).map(Arguments::toName).collect(Collectors.toSet());
         boolean includesAll = names.isEmpty() || !Collections.disjoint(names, ALL_SECTIONS);
-        return new RespValue.Verbatim(listInfoSections(server).stream()
+        return RespValue.ofVerbatimText(listInfoSections(server).stream()
                 .filter(lines -> includesAll || names.contains(lines.getFirst().toUpperCase(Locale.ROOT)))
                 .map(lines -> "# " + String.join("\r\n", lines) + "\r\n")
                 .collect(Collectors.joining("\r\n")));

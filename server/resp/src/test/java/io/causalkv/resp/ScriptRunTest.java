@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("process")
 class ScriptRunTest {
@@ -65,6 +67,57 @@ class ScriptRunTest {
 
             assertThat(client.runLine("EXISTS script-a script-b")).isEqualTo(":0");
             assertThat(client.runCommand("EVAL", INCREMENT, "1", "script-a")).isEqualTo(":1");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        local list = {} for index = 1, 2200 do list[index] = index end redis.pcall('HSET', KEYS[1], unpack(list)) | BATCH_TOO_LARGE
+        redis.call('SET', 'script-other', 1) | only one key
+        pcall(redis.call, 'LPUSH', KEYS[1], 1) | LPUSH
+        return cjson.encode(1) | cjson is not supported
+        """)
+    void writesNothingIfOnlyRedisCouldRunTheRest(String rest, String message) throws IOException {
+        try (var client = new RawClient(CLUSTER.getPort("a"))) {
+            client.runLine("HSET script-cart item 1");
+
+            assertThat(client.runCommand("EVAL", "redis.call('DEL', KEYS[1]) " + rest, "1", "script-cart"))
+                    .contains("has written nothing", message);
+
+            assertThat(client.runLine("HGETALL script-cart")).isEqualTo("[item, 1]");
+        }
+    }
+
+    @Test
+    void keepsServingAfterAScriptHasEndedTheInterpreter() throws IOException {
+        try (var client = new RawClient(CLUSTER.getPort("a"))) {
+            assertThat(client.runCommand("EVAL", "return string.rep('a', 2e6):find(string.rep('a?', 2e6))", "0"))
+                    .contains("the interpreter has ended");
+
+            assertThat(client.runCommand("EVAL", "return 1", "0")).isEqualTo(":1");
+        }
+    }
+
+    /** The second call takes the key first. Its commit waits for the contact time, which only a reply to the first call can raise. */
+    @Test
+    void releasesTheKeyOfAScriptThatWaitsForItsClient() throws Exception {
+        int port = CLUSTER.getPort("a");
+        String key = "script-limiter";
+        try (var holder = new RawClient(port);
+                var client = new RawClient(port)) {
+            client.runCommand("EVAL", INCREMENT, "1", key);
+            holder.sendText(RawClient.encodeCommand("EVAL", "while true do end", "1", key));
+            Thread.sleep(200);
+            try (var leaver = new RawClient(port)) {
+                leaver.sendText(RawClient.encodeCommand(
+                                "SESSION", "RUN", "", "3", "EVAL", "return 1", "0", "4", "EVAL", INCREMENT, "1", key)
+                        + RawClient.encodeCommand("SESSION", "RUN", "", "4", "EVAL", INCREMENT, "1", key));
+            }
+            Thread.sleep(300);
+            client.runLine("SET " + key + " 100");
+            holder.readReply();
+
+            assertThat(client.runCommand("EVAL", INCREMENT, "1", key)).startsWith(":10");
         }
     }
 }

@@ -6,18 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.causalkv.core.InvalidInputException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class LuaScriptTest {
+class LuaProcessTest {
+    private static LuaProcess process = LuaProcess.startProcess();
+
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "return os.time()",
                 "return io.open('file')",
-                "return loadstring('return 1')()",
                 "return require('os')",
                 "return debug.sethook()",
                 "return getfenv(0)",
@@ -28,9 +30,7 @@ class LuaScriptTest {
                 "return (",
                 "local function recurse() return 1 + recurse() end return recurse()",
                 "return unpack({}, -2^31, 2^31 - 1)",
-                "return string.rep('', 2^31 - 1)",
-                "return string.find('a', string.rep('a?', 1e5))",
-                "return string.rep('a', 1e5):find('.-.-.-.-b')"
+                "math.abs = function() return 0 end return #{unpack({}, 0, 2^31 - 1)}"
             })
     void answersWithAnErrorInsteadOfReachingTheHostOrBlocking(String source) {
         assertThat(runScript(source)).isInstanceOf(RespValue.ErrorReply.class);
@@ -41,6 +41,13 @@ class LuaScriptTest {
         while true do pcall(function() while true do end end) end | 1000 ms
         local text = 'x' while true do text = text .. text end | bytes of memory
         pcall(string.rep, 'xxxxxxxx', 1e7) return 1 | bytes of memory
+        return #string.gsub(string.rep('a', 1e6), '', string.rep('%0', 1e6)) | 1000 ms
+        string.byte = function() return 0 end return string.find(string.rep('a', 200), string.rep('a*', 20) .. 'b') | 1000 ms
+        return string.rep('a', 1e5):find('.-.-.-.-b') | 1000 ms
+        return string.find(string.rep('a', 2e6), string.rep('a?', 2e6)) | the interpreter has ended
+        return loadstring('return 1')() | loadstring is not supported
+        pcall(function() return cjson end) return 1 | cjson is not supported
+        return redis.sha1hex('') | redis.sha1hex is not supported
         local list = {} list[1] = list return list | nested deeper
         local text = string.rep('x', 1e6) local list = {} for index = 1, 20 do list[index] = text end return list | exceeds 16777216 bytes
         """)
@@ -48,6 +55,7 @@ class LuaScriptTest {
         assertThatThrownBy(() -> runScript(source))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining(message);
+        assertThat(runScript("return 1")).isEqualTo(new RespValue.Numeric(1));
     }
 
     @Test
@@ -58,8 +66,30 @@ class LuaScriptTest {
         assertThat(reply.bytes()).containsExactly(0, -1, '4', '2');
     }
 
+    @Test
+    void collectsGarbageBeforeItReachesTheLimit() {
+        assertThat(runScript("local text, sum = string.rep(string.rep('x', 4000), 1000), 0"
+                        + " for index = 1, 20 do sum = sum + #(text .. index) end return sum"))
+                .isEqualTo(new RespValue.Numeric(80_000_031));
+    }
+
+    @Test
+    void keepsNothingOfAnEarlierScript() {
+        runScript("string.upper = nil");
+
+        assertThat(runScript("return #string.upper('ab')")).isEqualTo(new RespValue.Numeric(2));
+    }
+
+    @AfterAll
+    static void closeProcess() {
+        process.close();
+    }
+
     private static RespValue runScript(String source) {
-        return LuaScript.runScript(
+        if (!process.isAlive()) {
+            process = LuaProcess.startProcess();
+        }
+        return process.runScript(
                 source.getBytes(StandardCharsets.UTF_8),
                 List.of(),
                 List.of(),
