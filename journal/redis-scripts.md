@@ -12,8 +12,32 @@ Redis libraries build locks and rate limiters on `EVAL`. If it is refused, djang
 | LuaJava's Java API | It does not let the caller choose the allocator |
 | **the Lua 5.1 library that LuaJava builds, through the foreign function API** | Chosen. It is the language version of Redis, and a counting allocator bounds the memory |
 
-A Lua error is a `longjmp`, which must not cross a Java frame. Callbacks therefore return errors as values, and the memory limit applies only while Lua code runs.
-No hook interrupts a library function, so the cost of a pattern is bounded before it runs. Each run has a new state, so no script can affect another.
+Each run has a new state, so no script can affect another.
+
+## Isolation
+
+Release 0.4.0 ran the library inside the node. No hook interrupts a library function, so wrappers bounded the cost of patterns and counts in advance. Testers got around them in four ways,
+two of which aborted the node, and they refused ordinary patterns.
+
+| option | result |
+| --- | --- |
+| more wrappers | Rejected: each closes one function, and none helps against a defect of the interpreter |
+| a process for each script | Rejected: a JVM starts in 0.4 s |
+| one process for all users | Rejected: a script that exploits the interpreter would see other users' later scripts |
+| a seccomp filter | Not built: it needs a table of system calls for each architecture. `RLIMIT_NOFILE` of 0 needs none. It does not stop signals to the node, or `ptrace` where the kernel allows that |
+| **a child JVM for each user, killed at a limit** | Chosen. The node bounds and validates all that it reads from the pipe |
+
+Lua 5.1 has no emergency collection, and its incremental collector takes one step for each allocation, however large. The worker therefore collects fully whenever the heap has grown by half, and exits at 64 MiB.
+
+`redis-benchmark` on three sites without WAN delay, three alternating runs, at a load of 73 to 89 on 32 cores:
+
+| | 0.4.0 | child process |
+| --- | --- | --- |
+| first script of a node | 156 to 231 ms | 599 to 687 ms |
+| `return 1`, 20 clients | 1,505 to 1,922 a second | 844 to 1,111 |
+| a rate limiter, random keys, 50 clients | 353 to 414 | 328 to 402 |
+| 200 `HGET` calls, 10 clients | 221 to 302 | 173 to 216 |
+| resident memory of the child | | 61 MB |
 
 ## Where it runs
 
