@@ -28,6 +28,9 @@ public sealed interface Condition {
     /** No item of the partition has been written since a {@link Step.DigestPartition} returned {@code digest}. */
     record PartitionUnchanged(Key key, long digest) implements Condition {}
 
+    /** The transaction's revision is below the cluster time {@code micros}, so no later expiry has passed. From feature level 6. */
+    record TimeBefore(Key key, long micros) implements Condition {}
+
     enum Relation {
         BELOW,
         EQUAL,

@@ -3,188 +3,293 @@ package io.causalkv.core.transaction;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.PartitionMask;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The stored rows of a partition under its {@link PartitionHeader}, overlaid with the writes of one transaction. */
+/**
+ * The stored rows of a partition under its {@link PartitionMask}, overlaid with the writes of one transaction. All calls together
+ * visit each row only a few times.
+ */
 final class PartitionBuffer {
-    private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final byte[] EMPTY = {};
 
-    /** The key with an empty sort key, to which the header does not apply. */
+    /** The key with an empty sort key, to which the mask does not apply. */
     private final Key rootKey;
 
+    private final PartitionRows stored;
     private final SortedMap<Key, ? extends Versioned> rows;
-    private final long nowMicros;
-    private final Function<Key, Version> assignVersion;
+    private final EvaluationClock clock;
+    private final Function<@Nullable Version, Version> assignVersion;
     private final SortedMap<Key, WriteItem> writes = new TreeMap<>();
+    private final Set<Key> writtenFieldKeys = new HashSet<>();
 
-    /** The writes that record an expiry. With them, no replica with an earlier time shows the expired items again. */
-    private final List<WriteItem> expiryWrites = new ArrayList<>();
+    /** Fields that {@link #storedMask} masks. Each gets a tombstone whatever the outcome, which is how a sweeper removes them. */
+    private final Set<Key> maskedKeys = new LinkedHashSet<>();
 
-    /** Null until it is needed, because a transaction on the root key alone has not read it. */
-    private @Nullable PartitionHeader header;
+    private final PartitionMask storedMask;
+    private PartitionMask mask;
+    private @Nullable ItemIndex index;
+
+    /** No field before {@link #searchedKey} is live, unless it is in {@link #writtenFieldKeys}. */
+    private Iterator<Key> unsearchedKeys;
+
+    private @Nullable Key searchedKey;
+    private boolean needsOtherFields;
+    private boolean hasListedMaskedKeys;
 
     PartitionBuffer(
             Key anyKey,
-            SortedMap<Key, ? extends Versioned> rows,
-            long nowMicros,
-            Function<Key, Version> assignVersion) {
+            PartitionRows stored,
+            EvaluationClock clock,
+            Function<@Nullable Version, Version> assignVersion) {
         rootKey = anyKey.withSortKey(EMPTY);
-        this.rows = rows;
-        this.nowMicros = nowMicros;
+        this.stored = stored;
+        rows = stored.statesByKey();
+        this.clock = clock;
         this.assignVersion = assignVersion;
+        storedMask = stored.computeMask(rootKey, clock.getFrontierMicros());
+        mask = storedMask;
+        unsearchedKeys = rows.keySet().iterator();
     }
 
-    /** Returns null if the item is absent, deleted or expired. */
+    /** Returns whether the writes depend on whether the partition has a live field that was not read. */
+    boolean needsOtherFields() {
+        return needsOtherFields;
+    }
+
+    /** Returns null if the item is absent, deleted, expired or masked. */
     @Nullable
     WriteItem findItem(Key key) {
-        Versioned state = findState(key);
-        if (state == null || state.value() == null) {
-            return null;
+        if (isMaskedInStore(key)) {
+            maskedKeys.add(key);
         }
-        if (!state.isLive(nowMicros) || isCleared(key)) {
-            expiryWrites.add(deleteItem(key));
-            return null;
-        }
-        return new WriteItem(key, state.version(), state.value(), state.expiry());
+        return findLiveItem(key);
     }
 
-    List<WriteItem> listItems() {
-        var items = new ArrayList<WriteItem>();
-        for (Key key : listKeys()) {
-            WriteItem item = isCleared(key) ? null : findItem(key);
-            if (item != null) {
-                items.add(item);
-            }
-        }
-        return items;
+    /** Returns a view of the live items. */
+    NavigableMap<Key, WriteItem> getItems() {
+        return getIndex().getLiveItems();
     }
 
-    /** Returns a hash of all versions. It includes tombstones, so that a put and a delete of a new key change it. */
     long computeDigest() {
-        long digest = getHeader().expiry();
-        for (Key key : listKeys()) {
-            boolean isPresent = !isCleared(key) && findItem(key) != null;
-            Versioned state = findState(key);
-            if (state != null) {
-                Version version = state.version();
-                digest = mixDigest(mixDigest(digest, 2L * key.hashCode() + (isPresent ? 1 : 0)), version.timestamp());
-                digest = mixDigest(mixDigest(digest, version.id()), version.revision());
-            }
-        }
-        return digest;
+        return getIndex().computeDigest(getMask().pendingExpiry());
     }
 
     /** Returns the expiry of the root item if that is present, and otherwise that of the fields. */
     long getPartitionExpiry() {
         WriteItem root = findItem(rootKey);
-        return root == null ? getHeader().expiry() : root.expiry();
+        return root == null ? getMask().pendingExpiry() : root.expiry();
     }
 
-    /** Sets the expiry of the root item if it is one of the present {@code items}, and that of the fields if one is. */
-    void setPartitionExpiry(List<WriteItem> items, long expiry) {
-        WriteItem first = items.get(0);
-        if (first.key().equals(rootKey)) {
-            writeItem(rootKey, first.value(), expiry);
-        }
-        if (items.get(items.size() - 1).key().equals(rootKey)) {
-            return;
-        }
-        if (expiry == Versioned.NO_EXPIRY) {
-            removeFieldExpiry();
-            return;
-        }
-        deleteClearedFields();
-        if (expiry <= nowMicros) {
-            writeHeader(Math.max(getHeader().clearedThrough(), nowMicros - 1), Versioned.NO_EXPIRY);
-        } else {
-            writeHeader(getHeader().clearedThrough(), expiry);
-        }
-        writeItem(PartitionHeader.createTimerKey(rootKey), EMPTY, Math.max(expiry, nowMicros + 1));
-    }
-
-    /** The timer stays while there may be cleared fields, because it starts their removal. */
-    void removeFieldExpiry() {
-        if (getHeader().hasExpiry()
-                && writeHeader(getHeader().clearedThrough(), Versioned.NO_EXPIRY)
-                                .value()
-                        == null) {
-            deleteItem(PartitionHeader.createTimerKey(rootKey));
-        }
-    }
-
-    /** Writes a tombstone if {@code value} is null or {@code expiry} has passed. */
-    WriteItem writeItem(Key key, byte @Nullable [] value, long expiry) {
-        WriteItem previous = writes.get(key);
-        Version version = previous == null ? assignVersion.apply(key) : previous.version();
-        WriteItem item = value == null || expiry <= nowMicros
-                ? new WriteItem(key, version, null, Versioned.NO_EXPIRY)
-                : new WriteItem(key, version, value, expiry);
-        writes.put(key, item);
-        return item;
-    }
-
-    WriteItem deleteItem(Key key) {
-        return writeItem(key, null, Versioned.NO_EXPIRY);
-    }
-
-    /** Discards all writes but those that record an expiry. Only {@link #writeItem} and {@link #listWrites} may follow. */
-    void discardWrites() {
-        writes.clear();
-        expiryWrites.forEach(item -> writes.put(item.key(), item));
-    }
-
-    List<WriteItem> listWrites() {
-        return List.copyOf(writes.values());
-    }
-
-    /** A new timer postpones their removal, so a partition that expires and returns all the time would only grow. */
-    private void deleteClearedFields() {
-        for (Key key : rows.keySet()) {
-            if (writes.size() < Limits.MAX_BATCH_ITEMS / 2 && isCleared(key)) {
-                deleteItem(key);
+    /** As in Redis, a partition without fields has no expiry that a new field could inherit. */
+    void removeExpiryIfEmpty() {
+        if (getMask().hasPendingExpiry() && !hasLiveField()) {
+            if (stored.hasAllFields()) {
+                removeFieldExpiry();
+            } else {
+                needsOtherFields = true;
             }
         }
     }
 
-    private boolean isCleared(Key key) {
+    /** Sets the expiry of all fields, of which one must be live. */
+    void setFieldExpiry(long expiry) {
+        if (expiry == Versioned.NO_EXPIRY) {
+            removeFieldExpiry();
+            return;
+        }
+        listMaskedKeys();
+        clock.requireWriteBefore(expiry);
+        if (clock.hasPassed(expiry)) {
+            clearFields();
+        } else {
+            writeHeader(getMask().clearedThrough(), expiry);
+        }
+        storeItem(PartitionHeader.createTimerKey(rootKey), EMPTY, Math.max(expiry, clock.getRevision() + 1));
+    }
+
+    /** Even an absent root item gets a tombstone, because an import may still bring an older value. */
+    void deletePartition() {
+        List.copyOf(getItems().keySet()).forEach(this::deleteItem);
+        deleteItem(rootKey);
+        removeFieldExpiry();
+    }
+
+    /** Writes a tombstone if {@code value} is null or {@code expiry} has passed. */
+    WriteItem writeItem(Key key, byte @Nullable [] value, long expiry) {
+        if (value == null || clock.hasPassed(expiry)) {
+            return deleteItem(key);
+        }
+        Versioned previous = findState(key);
+        if (previous != null && previous.value() != null && expiry > previous.expiry()) {
+            clock.requireWriteBefore(previous.expiry());
+        }
+        if (PartitionHeader.isFieldKey(key)) {
+            // The mask goes by the write time, so a later field would survive with what it has read.
+            clock.requireWriteBefore(getMask().pendingExpiry());
+        }
+        return storeItem(key, value, expiry);
+    }
+
+    WriteItem deleteItem(Key key) {
+        return storeItem(key, null, Versioned.NO_EXPIRY);
+    }
+
+    void discardWrites() {
+        writes.clear();
+        writtenFieldKeys.clear();
+        mask = storedMask;
+        index = null;
+        unsearchedKeys = rows.keySet().iterator();
+        searchedKey = null;
+    }
+
+    /** Returns the writes, and as many tombstones of masked fields as fit their batch. No other call may follow. */
+    List<WriteItem> finishWrites() {
+        long byteCount =
+                writes.values().stream().mapToLong(WriteItem::getByteCount).sum();
+        for (Key key : maskedKeys) {
+            if (!writes.containsKey(key)) {
+                byteCount += Limits.computeBatchItemBytes(key, null);
+                if (!Limits.fitsBatch(writes.size() + 1, byteCount)) {
+                    break;
+                }
+                deleteItem(key);
+            }
+        }
+        return List.copyOf(writes.values());
+    }
+
+    private @Nullable WriteItem findLiveItem(Key key) {
+        boolean isField = PartitionHeader.isFieldKey(key);
+        PartitionMask itemMask = isField ? getMask() : PartitionMask.NONE;
+        WriteItem written = writes.get(key);
+        if (written != null) {
+            return written.value() == null ? null : written;
+        }
         Versioned row = rows.get(key);
-        return row != null
-                && row.value() != null
-                && PartitionHeader.isFieldKey(key)
-                && !writes.containsKey(key)
-                && getHeader().clearsItem(key, row.version());
+        return row == null || itemMask.masksField(row.version()) || clock.hasPassed(row.expiry()) || row.value() == null
+                ? null
+                : new WriteItem(key, row.version(), row.value(), row.expiry());
     }
 
-    private PartitionHeader getHeader() {
-        if (header == null) {
-            Versioned row =
-                    PartitionHeader.fitsPartition(rootKey) ? rows.get(PartitionHeader.createHeaderKey(rootKey)) : null;
-            header = row == null ? PartitionHeader.NONE : PartitionHeader.decodeHeader(row.version(), row.value());
-        }
-        if (header.expiry() <= nowMicros) {
-            expiryWrites.add(writeHeader(header.applyExpiry().clearedThrough(), Versioned.NO_EXPIRY));
-        }
-        return header;
+    private boolean isMaskedInStore(Key key) {
+        Versioned row = rows.get(key);
+        return row != null && row.value() != null && storedMask.masksItem(key, row.version());
     }
 
-    private WriteItem writeHeader(long clearedThrough, long expiry) {
-        WriteItem row = writeItem(
+    private boolean hasLiveField() {
+        while (writtenFieldKeys.isEmpty()
+                && (searchedKey == null
+                        || !PartitionHeader.isFieldKey(searchedKey)
+                        || findLiveItem(searchedKey) == null)) {
+            if (!unsearchedKeys.hasNext()) {
+                return false;
+            }
+            searchedKey = unsearchedKeys.next();
+        }
+        return true;
+    }
+
+    /** The timer stays while there may be cleared fields, because it starts their removal. */
+    private void removeFieldExpiry() {
+        if (!getMask().hasPendingExpiry()) {
+            return;
+        }
+        writeHeader(mask.clearedThrough(), Versioned.NO_EXPIRY);
+        // Even an unchanged timer is written, because only a batch has the partition dot that the readers of fields
+        // check.
+        Key timerKey = PartitionHeader.createTimerKey(rootKey);
+        Versioned timer = findState(timerKey);
+        long timerExpiry = timer == null || mask.clearedThrough() == 0 ? Versioned.NO_EXPIRY : timer.expiry();
+        storeItem(timerKey, timerExpiry == Versioned.NO_EXPIRY ? null : EMPTY, timerExpiry);
+    }
+
+    /** Deletes all fields without a tombstone for each. */
+    private void clearFields() {
+        writeHeader(Math.max(getMask().clearedThrough(), clock.getRevision() - 1), Versioned.NO_EXPIRY);
+        List.copyOf(writtenFieldKeys).forEach(this::deleteItem);
+        if (index != null) {
+            for (WriteItem item : List.copyOf(getItems().tailMap(rootKey, false).values())) {
+                index.removeState(item.key(), item.version());
+                index.addState(item.key(), item.version(), null);
+            }
+        }
+    }
+
+    /** A new timer postpones their removal, so a partition that expires and returns all the time would only grow. */
+    private void listMaskedKeys() {
+        if (!hasListedMaskedKeys) {
+            hasListedMaskedKeys = true;
+            rows.keySet().stream()
+                    .filter(this::isMaskedInStore)
+                    .limit(Limits.MAX_BATCH_ITEMS / 2)
+                    .forEach(maskedKeys::add);
+        }
+    }
+
+    /** Every use of the mask depends on whether the header's expiry has passed. */
+    private PartitionMask getMask() {
+        clock.hasPassed(Math.min(mask.pendingExpiry(), mask.passedExpiry()));
+        return mask;
+    }
+
+    private void writeHeader(long clearedThrough, long expiry) {
+        clock.requireWriteBefore(mask.pendingExpiry());
+        storeItem(
                 PartitionHeader.createHeaderKey(rootKey),
                 PartitionHeader.encodeHeader(clearedThrough, expiry),
                 Versioned.NO_EXPIRY);
-        header = PartitionHeader.decodeHeader(row.version(), row.value());
-        return row;
+        mask = new PartitionMask(clearedThrough, expiry, Versioned.NO_EXPIRY, mask.tombstoneVersion());
+    }
+
+    private WriteItem storeItem(Key key, byte @Nullable [] value, long expiry) {
+        Versioned previous = findState(key);
+        var item = new WriteItem(key, assignVersion.apply(computeBase(key, previous)), value, expiry);
+        writes.put(key, item);
+        if (value == null) {
+            writtenFieldKeys.remove(key);
+        } else if (PartitionHeader.isFieldKey(key)) {
+            writtenFieldKeys.add(key);
+        }
+        if (index != null && !PartitionHeader.isReservedKey(key)) {
+            if (previous != null) {
+                index.removeState(key, previous.version());
+            }
+            index.addState(key, item.version(), value == null ? null : item);
+        }
+        return item;
+    }
+
+    /**
+     * A result follows all that the mask deletes. The header and the timer also follow the live fields, so that a delete of the
+     * partition which spares such a field spares its expiry too.
+     */
+    private @Nullable Version computeBase(Key key, @Nullable Versioned previous) {
+        Version base = previous == null ? null : previous.version();
+        if (!stored.hasLevel6() || key.equals(rootKey)) {
+            return base;
+        }
+        if ((PartitionHeader.isHeaderKey(key) || PartitionHeader.isTimerKey(key)) && hasLiveField()) {
+            Version fieldVersion = stored.hasAllFields()
+                    ? Objects.requireNonNull(getIndex().getMaxFieldVersion())
+                    : new Version(clock.getRevision(), Long.MIN_VALUE);
+            base = base != null && base.isNewerThan(fieldVersion) ? base : fieldVersion;
+        }
+        return getMask().computeBase(base);
     }
 
     private @Nullable Versioned findState(Key key) {
@@ -192,14 +297,23 @@ final class PartitionBuffer {
         return written == null ? rows.get(key) : written;
     }
 
-    private SortedSet<Key> listKeys() {
-        var keys = new TreeSet<>(rows.keySet());
-        keys.addAll(writes.keySet());
-        keys.removeIf(PartitionHeader::isReservedKey);
-        return keys;
+    private ItemIndex getIndex() {
+        if (index == null) {
+            var created = new ItemIndex();
+            rows.forEach((key, row) -> {
+                if (!writes.containsKey(key)) {
+                    addToIndex(created, key, row);
+                }
+            });
+            writes.forEach((key, item) -> addToIndex(created, key, item));
+            index = created;
+        }
+        return index;
     }
 
-    private static long mixDigest(long digest, long value) {
-        return Long.rotateLeft((digest ^ value) * DIGEST_MULTIPLIER, 29);
+    private void addToIndex(ItemIndex target, Key key, Versioned state) {
+        if (!PartitionHeader.isReservedKey(key)) {
+            target.addState(key, state.version(), findLiveItem(key));
+        }
     }
 }

@@ -30,6 +30,7 @@ public sealed interface Step {
         }
     }
 
+    /** Writes a tombstone, also for an absent item. */
     record Delete(Key key) implements Step {}
 
     /**
@@ -69,6 +70,12 @@ public sealed interface Step {
 
     /** Returns the first item, with an empty value and the expiry that {@link ExpirePartition} sets. */
     record DescribePartition(Key key) implements Step {}
+
+    /**
+     * Ends the expiry of the fields if there is none, as every step does before it writes a field. It works on a partition of any
+     * size. From feature level 6.
+     */
+    record RemoveExpiryIfEmpty(Key key) implements Step {}
 
     /** Returns the digest for a later {@link Condition.PartitionUnchanged}. */
     record DigestPartition(Key key) implements Step {}

@@ -68,12 +68,15 @@ public record Transaction(
         Key lastKey = keys.last();
         boolean usesExpiry = listAllConditions().stream()
                         .anyMatch(condition -> condition instanceof Condition.PartitionExpiryCompares)
-                || steps.stream().anyMatch(step -> unwrapStep(step) instanceof Step.ExpirePartition);
+                || steps.stream()
+                        .anyMatch(step -> unwrapStep(step) instanceof Step.ExpirePartition
+                                || unwrapStep(step) instanceof Step.RemoveExpiryIfEmpty);
         if (usesExpiry) {
             keys.add(lastKey.withSortKey(new byte[0]));
         }
         if ((usesExpiry || lastKey.getSortKey().length > 0) && PartitionHeader.fitsPartition(lastKey)) {
             keys.add(PartitionHeader.createHeaderKey(lastKey));
+            keys.add(PartitionHeader.createTombstoneKey(lastKey));
             if (usesExpiry) {
                 keys.add(PartitionHeader.createTimerKey(lastKey));
             }
@@ -102,6 +105,12 @@ public record Transaction(
                                 || step instanceof Step.ReadPartition
                                 || step instanceof Step.DescribePartition
                                 || step instanceof Step.DigestPartition);
+    }
+
+    /** Returns whether it has a condition or a step that a node below feature level 6 may not know. */
+    public boolean needsLevel6() {
+        return listAllConditions().stream().anyMatch(condition -> condition instanceof Condition.TimeBefore)
+                || steps.stream().anyMatch(step -> unwrapStep(step) instanceof Step.RemoveExpiryIfEmpty);
     }
 
     /** Returns the number of conditions and steps. */

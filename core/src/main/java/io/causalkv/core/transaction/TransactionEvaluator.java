@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
@@ -15,10 +16,12 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Defines the meaning of conditions and steps, as a pure function of a partition's rows and the time. */
@@ -29,58 +32,77 @@ public final class TransactionEvaluator {
      * What a leader answers and publishes.
      *
      * @param writes in ascending key order, within the limits of a batch. Even if the outcome is not applied, they have
-     *     the receipt, and a tombstone for each item that was found expired
+     *     the receipt, and tombstones of the masked fields that were read
+     * @param needsOtherFields if true, the evaluation is invalid. The partition has an expiry, and the rows do not show whether it
+     *     has a live field
      */
-    public record Evaluation(TransactionOutcome outcome, List<WriteItem> writes) {}
+    public record Evaluation(TransactionOutcome outcome, List<WriteItem> writes, boolean needsOtherFields) {}
 
     private final Transaction transaction;
-    private final SortedMap<Key, ? extends Versioned> rows;
+    private final PartitionRows rows;
+    private final EvaluationClock clock;
     private final PartitionBuffer partition;
-    private final long nowMicros;
     private int returnedItemCount;
     private long returnedByteCount;
 
+    /** The highest timestamp and the highest revision of the rows that are read; null until a condition needs them. */
+    private @Nullable Version versionBounds;
+
     private TransactionEvaluator(
             Transaction transaction,
-            SortedMap<Key, ? extends Versioned> rows,
-            PartitionBuffer partition,
-            long nowMicros) {
+            PartitionRows rows,
+            EvaluationClock clock,
+            Function<@Nullable Version, Version> assignVersion) {
         this.transaction = transaction;
         this.rows = rows;
-        this.partition = partition;
-        this.nowMicros = nowMicros;
+        this.clock = clock;
+        partition = new PartitionBuffer(transaction.getKey(), rows, clock, assignVersion);
     }
 
     /**
-     * Evaluates {@code transaction}, and changes no argument.
+     * Evaluates {@code transaction}. It changes no argument but {@code clock}, which then says whether the result is valid.
      *
-     * @param rows the newest states in the partition, also deleted and expired ones: all if {@link
-     *     Transaction#readsWholePartition}, and otherwise at least those of {@link Transaction#listReadKeys}
-     * @param assignVersion returns the version of this transaction's write to a key
+     * @param assignVersion returns the version of a write from its base, which is null if there is none. The base may be a
+     *     version that it has returned
      * @throws io.causalkv.core.InvalidInputException if the writes or results exceed their limits, or the receipt's key
      *     holds another value
      */
     public static Evaluation evaluateTransaction(
             Transaction transaction,
+            PartitionRows rows,
+            EvaluationClock clock,
+            Function<@Nullable Version, Version> assignVersion) {
+        return new TransactionEvaluator(transaction, rows, clock, assignVersion).computeEvaluation();
+    }
+
+    /** Evaluates {@code transaction} on a copy of a whole partition without a tombstone, at one time. */
+    public static Evaluation evaluateTransaction(
+            Transaction transaction,
             SortedMap<Key, ? extends Versioned> rows,
             long nowMicros,
-            Function<Key, Version> assignVersion) {
-        var partition = new PartitionBuffer(transaction.getKey(), rows, nowMicros, assignVersion);
+            Function<@Nullable Version, Version> assignVersion) {
+        return evaluateTransaction(
+                transaction,
+                new PartitionRows(rows, true, false),
+                new EvaluationClock(nowMicros, nowMicros, nowMicros),
+                assignVersion);
+    }
+
+    private Evaluation computeEvaluation() {
         Receipt receipt = transaction.receipt();
         WriteItem stored = receipt == null ? null : partition.findItem(receipt.key());
         if (stored != null) {
-            return new Evaluation(OutcomeCodec.decodeReceipt(stored), List.of());
+            return new Evaluation(OutcomeCodec.decodeReceipt(stored), List.of(), false);
         }
-        TransactionOutcome outcome = new TransactionEvaluator(transaction, rows, partition, nowMicros).computeOutcome();
+        TransactionOutcome outcome = computeOutcome();
         if (receipt != null) {
+            prepareWrite(receipt.key());
             partition.writeItem(
-                    receipt.key(),
-                    OutcomeCodec.encodeReceipt(outcome),
-                    receipt.expiration().computeExpiry(nowMicros));
+                    receipt.key(), OutcomeCodec.encodeReceipt(outcome), computeExpiry(receipt.expiration()));
         }
-        List<WriteItem> writes = partition.listWrites();
+        List<WriteItem> writes = partition.finishWrites();
         Limits.checkBatchSize(writes.size(), countBytes(writes));
-        return new Evaluation(outcome, writes);
+        return new Evaluation(outcome, writes, partition.needsOtherFields());
     }
 
     private TransactionOutcome computeOutcome() {
@@ -115,14 +137,12 @@ public final class TransactionEvaluator {
         } else if (condition instanceof Condition.PartitionExpiryCompares expected) {
             return expected.relation()
                     == Condition.Relation.compareValues(
-                            partition.getPartitionExpiry(), expected.bound().computeExpiry(nowMicros));
+                            partition.getPartitionExpiry(), computeExpiry(expected.bound()));
+        } else if (condition instanceof Condition.TimeBefore bound) {
+            return clock.getRevision() < bound.micros();
         } else if (condition instanceof Condition.NotWrittenAfter bound) {
-            return (transaction.readsWholePartition() ? rows.keySet() : transaction.listReadKeys())
-                    .stream()
-                            .map(rows::get)
-                            .allMatch(row -> row == null
-                                    || (row.version().timestamp() <= bound.timestamp()
-                                            && row.version().revision() <= bound.revision()));
+            Version bounds = getVersionBounds();
+            return bounds.timestamp() <= bound.timestamp() && bounds.revision() <= bound.revision();
         }
         WriteItem item = partition.findItem(condition.key());
         if (item == null) {
@@ -135,54 +155,94 @@ public final class TransactionEvaluator {
         return condition instanceof Condition.Present;
     }
 
-    private StepResult runStep(Step step) {
-        if (step instanceof Step.Try attempt) {
-            return findFalseCondition(attempt.conditions()) == NO_FALSE_CONDITION
-                    ? runStep(attempt.step())
-                    : createResult(Status.SKIPPED, 0);
-        } else if (step instanceof Step.ReadPartition read) {
-            return createReadResult(partition.listItems(), read.includesValues());
-        } else if (step instanceof Step.DigestPartition) {
-            return createResult(Status.DONE, partition.computeDigest());
-        } else if (step instanceof Step.DeletePartition) {
-            return deletePartition();
-        } else if (step instanceof Step.ExpirePartition change) {
-            return expirePartition(change);
-        } else if (step instanceof Step.DescribePartition) {
-            return describePartition();
+    private Version getVersionBounds() {
+        if (versionBounds == null) {
+            long timestamp = 0;
+            long revision = 0;
+            for (Key key :
+                    transaction.readsWholePartition() ? rows.statesByKey().keySet() : transaction.listReadKeys()) {
+                Versioned row = rows.statesByKey().get(key);
+                if (row != null) {
+                    timestamp = Math.max(timestamp, row.version().timestamp());
+                    revision = Math.max(revision, row.version().revision());
+                }
+            }
+            versionBounds = new Version(timestamp, 0, revision);
         }
-        return runItemStep(step, partition.findItem(step.key()));
+        return versionBounds;
+    }
+
+    private StepResult runStep(Step step) {
+        Step action = step instanceof Step.Try attempt ? attempt.step() : step;
+        if (action instanceof Step.ExpirePartition
+                || action instanceof Step.DescribePartition
+                || action instanceof Step.RemoveExpiryIfEmpty) {
+            partition.removeExpiryIfEmpty();
+        }
+        if (step instanceof Step.Try attempt && findFalseCondition(attempt.conditions()) != NO_FALSE_CONDITION) {
+            return createResult(Status.SKIPPED, 0);
+        } else if (action instanceof Step.ReadPartition read) {
+            return createReadResult(List.copyOf(partition.getItems().values()), read.includesValues());
+        } else if (action instanceof Step.DigestPartition) {
+            return createResult(Status.DONE, partition.computeDigest());
+        } else if (action instanceof Step.DeletePartition) {
+            return deletePartition();
+        } else if (action instanceof Step.ExpirePartition change) {
+            return expirePartition(change);
+        } else if (action instanceof Step.DescribePartition) {
+            return describePartition();
+        } else if (action instanceof Step.RemoveExpiryIfEmpty) {
+            return createResult(Status.DONE, 0);
+        } else if (!(action instanceof Step.Read)) {
+            prepareWrite(action.key());
+        }
+        return runItemStep(action, partition.findItem(action.key()));
+    }
+
+    private void prepareWrite(Key key) {
+        if (PartitionHeader.isFieldKey(key)) {
+            partition.removeExpiryIfEmpty();
+        }
     }
 
     private StepResult deletePartition() {
-        List<WriteItem> items = partition.listItems();
-        items.forEach(item -> partition.deleteItem(item.key()));
-        partition.removeFieldExpiry();
-        return createResult(Status.DONE, items.size());
+        int itemCount = partition.getItems().size();
+        partition.deletePartition();
+        return createResult(Status.DONE, itemCount);
     }
 
     private StepResult expirePartition(Step.ExpirePartition change) {
-        long expiry = change.expiration().computeExpiry(nowMicros);
-        if (change.readsWholePartition() && expiry <= nowMicros) {
-            return deletePartition();
+        long expiry = computeExpiry(change.expiration());
+        NavigableMap<Key, WriteItem> items;
+        if (change.readsWholePartition()) {
+            items = partition.getItems();
+        } else {
+            WriteItem item = partition.findItem(change.key());
+            items = new TreeMap<>(item == null ? Map.of() : Map.of(item.key(), item));
         }
-        List<WriteItem> items = change.readsWholePartition()
-                ? partition.listItems()
-                : Stream.<WriteItem>ofNullable(partition.findItem(change.key())).toList();
-        if (!items.isEmpty()) {
-            partition.setPartitionExpiry(items, expiry);
-        }
-        return createResult(Status.DONE, items.size());
-    }
-
-    /** As in Redis, an empty partition loses its expiry. */
-    private StepResult describePartition() {
-        List<WriteItem> items = partition.listItems();
-        if (items.isEmpty()) {
-            partition.removeFieldExpiry();
+        int itemCount = items.size();
+        if (itemCount == 0) {
             return createResult(Status.DONE, 0);
         }
-        WriteItem first = items.get(0);
+        if (change.readsWholePartition() && clock.hasPassed(expiry)) {
+            return deletePartition();
+        }
+        WriteItem first = items.firstEntry().getValue();
+        boolean hasFields = items.lastKey().getSortKey().length > 0;
+        if (first.key().getSortKey().length == 0) {
+            partition.writeItem(first.key(), first.value(), expiry);
+        }
+        if (hasFields) {
+            partition.setFieldExpiry(expiry);
+        }
+        return createResult(Status.DONE, itemCount);
+    }
+
+    private StepResult describePartition() {
+        if (partition.getItems().isEmpty()) {
+            return createResult(Status.DONE, 0);
+        }
+        WriteItem first = partition.getItems().firstEntry().getValue();
         return createReadResult(
                 List.of(new WriteItem(first.key(), first.version(), OMITTED_VALUE, partition.getPartitionExpiry())),
                 true);
@@ -192,7 +252,7 @@ public final class TransactionEvaluator {
         long currentExpiry = item == null ? Versioned.NO_EXPIRY : item.expiry();
         if (step instanceof Step.Put put) {
             Expiration expiration = put.expiration();
-            long expiry = expiration == null ? currentExpiry : expiration.computeExpiry(nowMicros);
+            long expiry = expiration == null ? currentExpiry : computeExpiry(expiration);
             return createWriteResult(item == null ? 0 : 1, partition.writeItem(put.key(), put.value(), expiry));
         } else if (step instanceof Step.Add add) {
             OptionalLong counter =
@@ -203,17 +263,20 @@ public final class TransactionEvaluator {
         } else if (step instanceof Step.AddDecimal add) {
             BigDecimal number = item == null ? BigDecimal.ZERO : Counters.parseDecimal(requireNonNull(item.value()));
             return number == null ? createResult(Status.NOT_A_DECIMAL, 0) : addToDecimal(add, number, currentExpiry);
+        } else if (step instanceof Step.Delete) {
+            // Even an absent item gets a tombstone, because an import may still bring an older value.
+            return createWriteResult(item == null ? 0 : 1, partition.deleteItem(step.key()));
         } else if (item == null) {
             return createResult(Status.DONE, 0);
         } else if (step instanceof Step.Read read) {
             return createReadResult(List.of(item), read.includesValue());
-        } else if (step instanceof Step.SetExpiry change) {
-            return createWriteResult(
-                    1,
-                    partition.writeItem(
-                            item.key(), item.value(), change.expiration().computeExpiry(nowMicros)));
         }
-        return createWriteResult(1, partition.deleteItem(((Step.Delete) step).key()));
+        long expiry = computeExpiry(((Step.SetExpiry) step).expiration());
+        return createWriteResult(1, partition.writeItem(item.key(), item.value(), expiry));
+    }
+
+    private long computeExpiry(Expiration expiration) {
+        return expiration.computeExpiry(clock.getRevision());
     }
 
     private StepResult addToCounter(Step.Add add, long counter, long expiry) {

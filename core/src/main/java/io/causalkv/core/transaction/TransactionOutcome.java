@@ -1,5 +1,6 @@
 package io.causalkv.core.transaction;
 
+import io.causalkv.core.WriteItem;
 import java.util.List;
 
 /**
@@ -13,6 +14,14 @@ import java.util.List;
 public record TransactionOutcome(
         boolean isApplied, int falseConditionIndex, List<StepResult> results, boolean isReplayed) {
     public static final int NO_FALSE_CONDITION = -1;
+
+    /** Returns the size of the sort keys and values that the results return. */
+    public long countBytes() {
+        return results.stream()
+                .flatMap(result -> result.items().stream())
+                .mapToLong(WriteItem::getByteCount)
+                .sum();
+    }
 
     public StepResult getLastResult() {
         return results.get(results.size() - 1);

@@ -28,6 +28,7 @@ public final class TransactionCodec {
     private static final int PARTITION_EXPIRY_COMPARES = 5;
     private static final int PARTITION_UNCHANGED = 6;
     private static final int NOT_WRITTEN_AFTER = 7;
+    private static final int TIME_BEFORE = 8;
 
     /** Conditions and another step follow this type byte. */
     private static final int TRY = 0;
@@ -43,6 +44,7 @@ public final class TransactionCodec {
     private static final int EXPIRE_PARTITION = 9;
     private static final int DESCRIBE_PARTITION = 10;
     private static final int ADD_DECIMAL = 11;
+    private static final int REMOVE_EXPIRY_IF_EMPTY = 12;
 
     private static final List<Condition.Relation> RELATIONS = List.of(Condition.Relation.values());
 
@@ -88,6 +90,8 @@ public final class TransactionCodec {
             writeExpiration(output, expected.bound());
         } else if (condition instanceof Condition.PartitionUnchanged expected) {
             writeHeader(output, PARTITION_UNCHANGED, key).writeLong(expected.digest());
+        } else if (condition instanceof Condition.TimeBefore bound) {
+            writeHeader(output, TIME_BEFORE, key).writeLong(bound.micros());
         } else if (condition instanceof Condition.NotWrittenAfter bound) {
             writeHeader(output, NOT_WRITTEN_AFTER, key)
                     .writeLong(bound.timestamp())
@@ -109,6 +113,7 @@ public final class TransactionCodec {
                 new Condition.PartitionExpiryCompares(key, Fields.readEnum(input, RELATIONS), readExpiration(input));
             case PARTITION_UNCHANGED -> new Condition.PartitionUnchanged(key, input.readLong());
             case NOT_WRITTEN_AFTER -> new Condition.NotWrittenAfter(key, input.readLong(), input.readLong());
+            case TIME_BEFORE -> new Condition.TimeBefore(key, input.readLong());
             default -> throw createMalformed("unknown condition type " + type);
         };
     }
@@ -140,6 +145,8 @@ public final class TransactionCodec {
             writeBytes(writeHeader(output, ADD_DECIMAL, key), add.delta());
         } else if (step instanceof Step.DescribePartition) {
             writeHeader(output, DESCRIBE_PARTITION, key);
+        } else if (step instanceof Step.RemoveExpiryIfEmpty) {
+            writeHeader(output, REMOVE_EXPIRY_IF_EMPTY, key);
         } else if (step instanceof Step.Delete) {
             writeHeader(output, DELETE, key);
         } else {
@@ -168,6 +175,7 @@ public final class TransactionCodec {
             case EXPIRE_PARTITION -> new Step.ExpirePartition(key, readExpiration(input), input.readBoolean());
             case DESCRIBE_PARTITION -> new Step.DescribePartition(key);
             case ADD_DECIMAL -> new Step.AddDecimal(key, readBytes(input));
+            case REMOVE_EXPIRY_IF_EMPTY -> new Step.RemoveExpiryIfEmpty(key);
             default -> throw createMalformed("unknown step type " + type);
         };
     }

@@ -4,6 +4,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.transaction.Transaction;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The part of one partition that transactions read.
@@ -18,6 +19,14 @@ public record ReadScope(List<Key> keys, boolean isWholePartition) {
         return transaction.readsWholePartition()
                 ? new ReadScope(List.of(transaction.getKey()), true)
                 : new ReadScope(transaction.listReadKeys(), false);
+    }
+
+    /** Returns this scope with {@code key}, which must be in its partition. */
+    public ReadScope addKey(Key key) {
+        return containsKey(key)
+                ? this
+                : new ReadScope(
+                        Stream.concat(keys.stream(), Stream.of(key)).sorted().toList(), false);
     }
 
     public boolean containsKey(Key key) {

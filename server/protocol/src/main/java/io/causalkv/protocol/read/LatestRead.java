@@ -17,6 +17,7 @@ import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
 import io.causalkv.protocol.state.VersionList;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -44,22 +45,38 @@ public final class LatestRead {
     /**
      * Reads {@code scope}, whose rows {@code loader} must have loaded.
      *
+     * @param provesAbsence whether the reader relies on the partition having no live field outside {@code scope}, which the
+     *     loader's search has shown. It then depends on their deletes
      * @throws InvalidInputException if the states exceed the limits of a transaction
      */
     public LatestRead(
-            LocalNode node, ContextCompactor compactor, Replica replica, PartitionLoader loader, ReadScope scope) {
+            LocalNode node,
+            ContextCompactor compactor,
+            Replica replica,
+            PartitionLoader loader,
+            ReadScope scope,
+            boolean provesAbsence) {
         this.node = node;
         this.replica = replica;
-        this.scope = scope;
+        this.scope = provesAbsence ? new ReadScope(scope.keys(), true) : scope;
         // An absent key may have been deleted by any purged tombstone.
         settledPosition = replica.getPurgeHorizon();
         long byteCount = 0;
-        for (Key key : listKeys(loader)) {
+        for (Key key : scope.isWholePartition() ? listAllKeys(loader) : scope.keys()) {
             Versioned state = observeKey(key, loader.findRow(key));
             if (state != null) {
                 statesByKey.put(key, state);
                 byteCount += Limits.computeBatchItemBytes(key, state.value());
                 Limits.checkTransactionReadSize(statesByKey.size(), byteCount);
+            }
+        }
+        if (provesAbsence) {
+            settledPosition =
+                    Math.max(settledPosition, node.state().getFrontier().getTimestamp());
+            for (Key key : listUnsettledKeys(replica, scope.keys().getFirst())) {
+                if (!scope.containsKey(key)) {
+                    observeKey(key, null);
+                }
             }
         }
         inherited =
@@ -74,7 +91,7 @@ public final class LatestRead {
                 || (row != null && !version.isNewerThan(row.version()));
     }
 
-    /** Returns the states, including deleted and expired ones. The caller may change the map after {@link #checkContext}. */
+    /** Returns the states, including deleted and expired ones. */
     public SortedMap<Key, Versioned> getStatesByKey() {
         return statesByKey;
     }
@@ -117,16 +134,21 @@ public final class LatestRead {
         return missing.toRefusal(node);
     }
 
-    private Collection<Key> listKeys(PartitionLoader loader) {
-        if (!scope.isWholePartition()) {
-            return scope.keys();
+    /** Returns the keys of the partition of {@code anyKey} that have an unsettled version. */
+    static Iterable<Key> listUnsettledKeys(Replica replica, Key anyKey) {
+        return () -> replica.getTable().getVersionsByKey(Locator.toPartition(anyKey.getLocator())).keySet().stream()
+                .filter(anyKey::isInSamePartition)
+                .iterator();
+    }
+
+    private Collection<Key> listAllKeys(PartitionLoader loader) {
+        var keys = new ArrayList<>(loader.getKeys());
+        for (Key key : listUnsettledKeys(replica, scope.keys().getFirst())) {
+            if (loader.findRow(key) == null && findNewestWrite(replica, key) != null) {
+                keys.add(key);
+                Limits.checkTransactionReadSize(keys.size(), 0);
+            }
         }
-        var keys = new LinkedHashSet<Key>();
-        loader.listRows(scope).forEach(row -> keys.add(row.key()));
-        replica.getTable().getVersionsByKey(getPartition()).keySet().stream()
-                .filter(scope::containsKey)
-                .limit(Limits.MAX_TRANSACTION_READ_ITEMS + 1)
-                .forEach(keys::add);
         return keys;
     }
 
@@ -142,9 +164,7 @@ public final class LatestRead {
         if (row == null) {
             return null;
         }
-        // The clock of every later leader has passed such an expiry too, so the row needs no tombstone.
-        Row current = row.applyExpiry(
-                node.state().getFrontier().getTimestamp() - node.config().maxClockAheadMicros());
+        Row current = row.applyExpiry(node.state().getFrontier().getTimestamp());
         settledPosition = Math.max(settledPosition, current.position());
         inheritedDots.addAll(current.residualDots());
         return current;
@@ -166,7 +186,7 @@ public final class LatestRead {
         return Locator.toPartition(scope.keys().getFirst().getLocator());
     }
 
-    private static @Nullable UnsettledWrite findNewestWrite(Replica replica, Key key) {
+    static @Nullable UnsettledWrite findNewestWrite(Replica replica, Key key) {
         VersionList versions = replica.getTable().findVersions(key);
         for (int index = versions == null ? -1 : versions.size() - 1; versions != null && index >= 0; index--) {
             if (versions.hasKey(index, key)) {

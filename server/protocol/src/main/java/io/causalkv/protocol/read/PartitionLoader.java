@@ -4,6 +4,10 @@ import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
+import io.causalkv.core.Locator;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.PartitionMask;
+import io.causalkv.core.Versioned;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.VersionStore;
@@ -12,8 +16,7 @@ import io.causalkv.protocol.model.Row;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.RowWatchers;
-import java.util.ArrayList;
-import java.util.Collection;
+import io.causalkv.protocol.state.UnsettledWrite;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,8 +24,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +61,13 @@ public final class PartitionLoader implements RowWatchers.Watcher {
     private final SequencedSet<Key> unreadKeys = new LinkedHashSet<>();
     private @Nullable Demand partitionDemand;
     private @Nullable Key nextPageStart;
+    private @Nullable FieldSearch search;
+    private int searchCount;
     private int readCount;
     private long byteCount;
+
+    /** The size of {@link #rows}, as {@link Limits#checkTransactionReadSize} counts it. */
+    private long itemByteCount;
 
     /**
      * Creates a loader for the partition whose lowest key is {@code firstKey}.
@@ -95,12 +105,16 @@ public final class PartitionLoader implements RowWatchers.Watcher {
         if (partitionDemand != null || demandsByKey.containsKey(row.key())) {
             mergeRow(row);
         }
+        if (search != null) {
+            search.addRow(row);
+        }
     }
 
     /** Returns whether the store may have lost or removed rows since this loader read them. */
     public boolean isObsolete() {
         return node.state().getDamageCount() != damageCount
                 || replica.getMissingRowChangeCount() != missingRowChangeCount
+                || (search != null && search.isTooLarge())
                 || (partitionDemand != null && node.getMonotonicMicros() > expiryMicros);
     }
 
@@ -138,26 +152,89 @@ public final class PartitionLoader implements RowWatchers.Watcher {
         }
     }
 
+    /** Searches for live fields until {@link #releaseSearch}; see {@link #findFieldCandidate}. */
+    public void retainSearch() {
+        if (searchCount++ == 0) {
+            search = new FieldSearch(range.start(), this::addBytes);
+            startReads();
+        }
+    }
+
+    public void releaseSearch() {
+        if (--searchCount == 0) {
+            Objects.requireNonNull(search).clearCandidates();
+            search = null;
+        }
+    }
+
+    /** Returns whether the search awaits the disk. */
+    public boolean isSearching() {
+        return search != null && (search.isReading() || search.findNeededPage() != null);
+    }
+
+    /** Returns whether the partition has no live field but those for which {@link #findFieldCandidate} may return a key. */
+    public boolean isSearchComplete() {
+        return Objects.requireNonNull(search).isComplete();
+    }
+
     /**
-     * Returns whether all rows of {@code scope} are in memory.
+     * Returns a key outside {@code scope} that is probably a live field. If there is none so far, it continues the search and returns
+     * null. It requires {@link #retainSearch}.
+     */
+    public @Nullable Key findFieldCandidate(ReadScope scope, PartitionMask mask) {
+        FieldSearch active = Objects.requireNonNull(search);
+        long timeMicros = node.state().getFrontier().getTimestamp();
+        Predicate<Versioned> isLive = state -> state.isLive(timeMicros) && !mask.masksField(state.version());
+        Key candidate = active.findCandidate(row -> !isLive.test(row), row -> {
+            UnsettledWrite write = LatestRead.findNewestWrite(replica, row.key());
+            return !scope.containsKey(row.key()) && (write == null || !write.getEntry().supersedes(row));
+        });
+        if (candidate != null) {
+            return candidate;
+        }
+        for (Key key : LatestRead.listUnsettledKeys(replica, range.start())) {
+            UnsettledWrite write = LatestRead.findNewestWrite(replica, key);
+            if (write != null && isLive.test(write.getEntry()) && PartitionHeader.isFieldKey(key) && !scope.containsKey(key)) {
+                return key;
+            }
+        }
+        active.requestPage();
+        startReads();
+        return null;
+    }
+
+    /**
+     * Returns whether all rows of {@code scope} are in memory. It takes constant time for a whole partition.
      *
      * @throws InvalidInputException if those that are loaded already exceed the limits of a transaction
      */
     public boolean hasLoadedRows(ReadScope scope) {
+        if (scope.isWholePartition()) {
+            boolean isLoaded = Objects.requireNonNull(partitionDemand).isLoaded;
+            // Unsettled writes or expiries may make the values of a loaded partition smaller.
+            Limits.checkTransactionReadSize(rows.size(), isLoaded || readCount > 0 ? 0 : itemByteCount);
+            return isLoaded;
+        }
         boolean isLoaded = true;
         for (Key key : scope.keys()) {
-            isLoaded &=
-                    Objects.requireNonNull(scope.isWholePartition() ? partitionDemand : demandsByKey.get(key)).isLoaded;
+            isLoaded &= Objects.requireNonNull(demandsByKey.get(key)).isLoaded;
         }
         if (!isLoaded && readCount == 0) {
-            Collection<Row> loaded = listRows(scope);
             Limits.checkTransactionReadSize(
-                    loaded.size(),
-                    loaded.stream()
-                            .mapToLong(row -> Limits.computeBatchItemBytes(row.key(), row.value()))
+                    0,
+                    scope.keys().stream()
+                            .mapToLong(key -> countItemBytes(rows.get(key)))
                             .sum());
         }
         return isLoaded;
+    }
+
+    /** Returns about how many keys a read of the whole partition visits. */
+    public int countPartitionKeys() {
+        return rows.size()
+                + replica.getTable()
+                        .getVersionsByKey(Locator.toPartition(range.start().getLocator()))
+                        .size();
     }
 
     /** Starts as many of the remaining reads as the bounds on memory and on the disk's queue allow. */
@@ -196,6 +273,7 @@ public final class PartitionLoader implements RowWatchers.Watcher {
                 endRead();
             });
         }
+        startSearchRead();
     }
 
     /** Frees all rows. The loader must not be used afterwards. */
@@ -204,27 +282,32 @@ public final class PartitionLoader implements RowWatchers.Watcher {
         demandsByKey.clear();
         unreadKeys.clear();
         partitionDemand = null;
+        search = null;
         rows.clear();
         addBytes(-byteCount);
     }
 
-    Collection<Row> listRows(ReadScope scope) {
-        if (scope.isWholePartition()) {
-            return rows.values();
-        }
-        var selected = new ArrayList<Row>();
-        for (Key key : scope.keys()) {
-            Row row = rows.get(key);
-            if (row != null) {
-                selected.add(row);
-            }
-        }
-        return selected;
+    /** Returns the keys of all loaded rows. */
+    Set<Key> getKeys() {
+        return rows.keySet();
     }
 
     @Nullable
     Row findRow(Key key) {
         return rows.get(key);
+    }
+
+    private void startSearchRead() {
+        FieldSearch active = search;
+        Key pageStart = active == null ? null : active.findNeededPage();
+        if (active != null && pageStart != null && hasMemory() && tryBeginRead()) {
+            node.host().store().scanRows(new KeyRange(pageStart, null), active.beginPage(), page -> {
+                if (active.equals(search)) {
+                    active.addPage(page);
+                }
+                endRead();
+            });
+        }
     }
 
     /** Both bounds leave room for one transaction of the largest size. */
@@ -261,18 +344,25 @@ public final class PartitionLoader implements RowWatchers.Watcher {
         if (row.supersedes(known)) {
             rows.put(row.key(), row);
             addBytes(countHeapBytes(row) - countHeapBytes(known));
+            itemByteCount += countItemBytes(row) - countItemBytes(known);
         }
     }
 
     private void removeUnusedRow(Key key) {
         if (partitionDemand == null && !demandsByKey.containsKey(key)) {
-            addBytes(-countHeapBytes(rows.remove(key)));
+            Row removed = rows.remove(key);
+            addBytes(-countHeapBytes(removed));
+            itemByteCount -= countItemBytes(removed);
         }
     }
 
     private void addBytes(long addedBytes) {
         byteCount += addedBytes;
         totalBytes.addAndGet(addedBytes);
+    }
+
+    private static long countItemBytes(@Nullable Row row) {
+        return row == null ? 0 : Limits.computeBatchItemBytes(row.key(), row.value());
     }
 
     private static long countHeapBytes(@Nullable Row row) {

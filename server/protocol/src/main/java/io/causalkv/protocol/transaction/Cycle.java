@@ -4,13 +4,20 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.core.Locator;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.PartitionMask;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.core.transaction.EvaluationClock;
+import io.causalkv.core.transaction.PartitionRows;
 import io.causalkv.core.transaction.TransactionEvaluator;
 import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.consensus.Leadership;
 import io.causalkv.protocol.message.ReadSet;
 import io.causalkv.protocol.message.WriteReport;
@@ -21,8 +28,10 @@ import io.causalkv.protocol.read.LatestRead;
 import io.causalkv.protocol.read.PartitionLoader;
 import io.causalkv.protocol.request.AcceptedLossMarker;
 import io.causalkv.protocol.request.Refusal;
+import io.causalkv.protocol.request.RequestWeight;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,10 +49,18 @@ final class Cycle {
     static final Refusal FULL =
             new Refusal(ErrorCode.OVERLOADED, "too many transactions are waiting for the key's partition", true);
 
-    /** Bounds the time of the event, and the size of the read set. */
-    private static final int MAX_READ_COUNT = 16_384;
+    /** The transaction must read more rows, and then needs a first round. */
+    static final Refusal SCOPE_EXTENDED =
+            new Refusal(ErrorCode.OVERLOADED, "the transaction searches its partition for a live field", true);
 
+    /** The rows, keys and steps after which an event evaluates no further transaction. It bounds the time of the event. */
+    static final int MAX_WORK_COUNT = 20_000;
+
+    /** Bounds the size of the read set. */
     private static final int MAX_READ_KEYS = Limits.MAX_TRANSACTION_ELEMENTS;
+
+    /** Bounds the replies that one event may have to encode, which the weights of their requests do not include. */
+    private static final int MAX_REPLY_BYTES = Limits.MAX_TRANSACTION_BYTES;
 
     /**
      * An evaluated transaction.
@@ -66,6 +83,7 @@ final class Cycle {
     /** See {@link AcceptedLossMarker#findPartitionLossMicros}. */
     private final long lossMicros;
 
+    private final boolean hasLevel6;
     private final List<Member> members = new ArrayList<>();
     private final SortedMap<Key, WriteItem> writesByKey = new TreeMap<>();
     private final SortedSet<Key> readKeys = new TreeSet<>();
@@ -73,7 +91,7 @@ final class Cycle {
     private boolean readsWholePartition;
     private Context dependencies = Context.EMPTY;
     private long writeBytes;
-    private int readCount;
+    private int workCount;
     private boolean isFull;
 
     Cycle(TransactionEnvironment environment, Replica replica, PartitionLoader loader, Key firstKey) {
@@ -82,6 +100,7 @@ final class Cycle {
         this.replica = replica;
         this.loader = loader;
         lossMicros = AcceptedLossMarker.findPartitionLossMicros(node.state(), firstKey);
+        hasLevel6 = FeatureLevels.hasLevel6(node.getMap());
     }
 
     List<Member> getMembers() {
@@ -89,7 +108,18 @@ final class Cycle {
     }
 
     boolean isFull() {
-        return isFull || readCount >= MAX_READ_COUNT || readKeys.size() >= MAX_READ_KEYS;
+        return isFull || workCount >= MAX_WORK_COUNT || readKeys.size() >= MAX_READ_KEYS;
+    }
+
+    /** See {@link #MAX_WORK_COUNT}. It includes the transactions that have not joined. */
+    int getWorkCount() {
+        return workCount;
+    }
+
+    /** See {@link PartitionLoader#hasLoadedRows}. */
+    boolean hasLoadedRows(PendingTransaction pending) {
+        workCount += pending.getScope().keys().size();
+        return !(pending.searchesFields() && loader.isSearching()) && loader.hasLoadedRows(pending.getScope());
     }
 
     /**
@@ -99,45 +129,117 @@ final class Cycle {
      */
     @Nullable
     Refusal tryAdd(PendingTransaction pending) {
-        if (lossMicros != 0 && pending.getRequest().sessionStartMicros() <= lossMicros) {
+        Request.Transact request = pending.getRequest();
+        if (lossMicros != 0 && request.sessionStartMicros() <= lossMicros) {
             return Refusal.of(
                     ErrorCode.DATA_LOST,
                     "the session started before an operator accepted a loss that may include a write of the partition of key "
-                            + pending.getRequest().key() + ". Start a new session");
+                            + request.key() + ". Start a new session");
         }
-        Context session =
-                environment.compactor().compactDependencies(pending.getRequest().context());
-        var read = new LatestRead(node, environment.compactor(), replica, loader, pending.getScope());
+        Refusal refusal = AttemptChecks.checkDeadline(request, node.clock().peekPosition(0));
+        return refusal != null ? refusal : evaluateRequest(pending, false);
+    }
+
+    /** See {@link LatestRead} for {@code provesAbsence}. */
+    private @Nullable Refusal evaluateRequest(PendingTransaction pending, boolean provesAbsence) {
+        Request.Transact request = pending.getRequest();
+        ReadScope scope = pending.getScope();
+        boolean hasAllFields = scope.isWholePartition() || provesAbsence;
+        workCount +=
+                Math.max(0, request.transaction().countElements() - scope.keys().size());
+        workCount += request.context().getDotCount() / MAX_COMBINED_DOTS;
+        workCount += hasAllFields ? loader.countPartitionKeys() + writesByKey.size() : 0;
+        Context session = environment.compactor().compactDependencies(request.context());
+        var read = new LatestRead(node, environment.compactor(), replica, loader, scope, provesAbsence);
         SortedMap<Key, Versioned> states = read.getStatesByKey();
-        readCount += Math.max(states.size(), pending.getScope().keys().size());
         Context context = session.uniteWith(read.getInherited());
-        long revisionFloor = context.getMaxPosition();
+        long frontierMicros = node.state().getFrontier().getTimestamp();
+        long revisionFloor = Math.max(
+                Math.max(context.getMaxPosition(), frontierMicros),
+                Math.max(request.bounds().versionFloorMicros(), request.bounds().callStartMicros()));
         for (Map.Entry<Key, Versioned> state : states.entrySet()) {
             baseVersions.put(state.getKey(), state.getValue().version());
             revisionFloor = Math.max(revisionFloor, state.getValue().version().getWriteTime());
         }
         Refusal refusal = read.checkContext(environment.readAdmission(), session);
         refusal = refusal != null ? refusal : Refusal.checkClockLead(node, revisionFloor);
+        refusal = refusal != null
+                ? refusal
+                : AttemptChecks.checkDeadline(request, node.clock().peekPosition(revisionFloor));
         if (refusal != null) {
             return refusal;
         }
 
-        boolean readsOwnCycle = overlayWrites(pending.getScope(), states);
-        long nowMicros = Math.max(node.clock().getTimeMicros(), context.getTimestamp());
+        SortedMap<Key, Versioned> overlaid = overlayWrites(hasAllFields ? writesByKey.keySet() : scope.keys(), states);
         long revision = node.clock().assignPosition(revisionFloor);
+        var clock = new EvaluationClock(
+                frontierMicros, Math.max(pending.recordStartTime(revision), context.getTimestamp()), revision);
         TransactionEvaluator.Evaluation evaluation = TransactionEvaluator.evaluateTransaction(
-                pending.getRequest().transaction(),
-                states,
-                nowMicros,
-                key -> ResultVersions.createVersion(replica, states.get(key), revision));
+                request.transaction(),
+                new PartitionRows(overlaid == null ? states : overlaid, hasAllFields, hasLevel6),
+                clock,
+                base -> ResultVersions.createVersion(replica, base, revision));
+        if (clock.getAwaitedExpiry() != 0) {
+            pending.setAwaitedExpiry(clock.getAwaitedExpiry());
+            return new Refusal(
+                    ErrorCode.REPLICA_BEHIND,
+                    "the frontier of node " + node.id() + " has yet to reach an expiry that the transaction depends on",
+                    true);
+        }
+        if (evaluation.needsOtherFields()) {
+            return searchFields(pending, states);
+        }
+        Context inherited = read.getInherited();
+        if (clock.getPassedExpiry() > inherited.getTimestamp()) {
+            inherited = environment.compactor().compactContext(inherited, clock.getPassedExpiry());
+            context = session.uniteWith(inherited);
+            refusal = read.checkContext(environment.readAdmission(), context);
+        }
+        TransactionOutcome outcome = evaluation.outcome();
+        long replyBytes = Math.max(0, outcome.countBytes() - RequestWeight.UNIT_BYTES);
         boolean hasWrites = !evaluation.writes().isEmpty();
-        refusal = hasWrites ? tryAddWrites(evaluation.writes(), session, read.getInherited()) : null;
+        refusal = refusal != null || outcome.isReplayed()
+                ? refusal
+                : AttemptChecks.checkMissingReceipt(request, replica, overlaid == null ? states : overlaid);
+        refusal = refusal != null ? refusal : checkReplyMemory(replyBytes);
+        refusal = refusal != null || !hasWrites ? refusal : tryAddWrites(evaluation.writes(), session, inherited);
         if (refusal == null) {
-            readKeys.addAll(pending.getScope().keys());
-            readsWholePartition |= pending.getScope().isWholePartition();
-            members.add(new Member(pending, evaluation.outcome(), context, hasWrites, hasWrites || readsOwnCycle));
+            environment.replyBytes().addAndGet(pending.replaceReplyBytes(replyBytes));
+            pending.setProvesAbsence(provesAbsence);
+            readKeys.addAll(scope.keys());
+            readsWholePartition |= hasAllFields;
+            members.add(new Member(pending, outcome, context, hasWrites, hasWrites || overlaid != null));
         }
         return refusal;
+    }
+
+    /** Finds out whether the partition has a live field besides {@code states}, which are those of the transaction's scope. */
+    private @Nullable Refusal searchFields(PendingTransaction pending, SortedMap<Key, Versioned> states) {
+        Key key = pending.getRequest().key();
+        if (!pending.searchesFields()) {
+            pending.extendScope(loader, PartitionHeader.createTimerKey(key));
+            return SCOPE_EXTENDED;
+        }
+        PartitionMask mask = new PartitionRows(states, false, hasLevel6)
+                .computeMask(key, node.state().getFrontier().getTimestamp());
+        Key candidate = loader.findFieldCandidate(pending.getScope(), mask);
+        if (candidate != null) {
+            pending.extendScope(loader, candidate);
+        } else if (loader.isSearchComplete() && (pending.getUnseenWrites() == null || pending.provesAbsence())) {
+            return evaluateRequest(pending, true);
+        } else {
+            pending.setUnseenWrites(null);
+        }
+        return SCOPE_EXTENDED;
+    }
+
+    private @Nullable Refusal checkReplyMemory(long replyBytes) {
+        return replyBytes > 0 && environment.replyBytes().get() >= MAX_REPLY_BYTES
+                ? new Refusal(
+                        ErrorCode.OVERLOADED,
+                        "the results of other transactions have used their share of the memory of node " + node.id(),
+                        true)
+                : null;
     }
 
     /** Returns null if no member writes. */
@@ -157,17 +259,17 @@ final class Cycle {
         return UnseenWrites.collectReports(reports, baseVersions);
     }
 
-    /** Replaces the {@code states} that earlier members have written, and returns whether there were any. */
-    private boolean overlayWrites(ReadScope scope, SortedMap<Key, Versioned> states) {
-        boolean hasReplaced = false;
-        for (Key key : scope.isWholePartition() ? writesByKey.keySet() : scope.keys()) {
+    /** Returns a copy of {@code states} with what earlier members have written to {@code keys}, or null if that is nothing. */
+    private @Nullable SortedMap<Key, Versioned> overlayWrites(Collection<Key> keys, SortedMap<Key, Versioned> states) {
+        SortedMap<Key, Versioned> overlaid = null;
+        for (Key key : keys) {
             WriteItem written = writesByKey.get(key);
             if (written != null) {
-                states.put(key, written);
-                hasReplaced = true;
+                overlaid = overlaid == null ? new TreeMap<>(states) : overlaid;
+                overlaid.put(key, written);
             }
         }
-        return hasReplaced;
+        return overlaid;
     }
 
     private @Nullable Refusal tryAddWrites(List<WriteItem> items, Context session, Context inherited) {
@@ -223,7 +325,9 @@ final class Cycle {
 
     /** A reader of {@code items} cannot miss an older write of their keys, and {@code context} includes that write's own past. */
     private static Context removeReplacedDots(Context context, List<WriteItem> items) {
-        return context.removeDotsIf(
-                dot -> dot.hasDigest() && items.stream().anyMatch(item -> dot.namesKey(item.key())));
+        long partition = Locator.toPartition(items.getFirst().key().getLocator());
+        return context.removeDotsIf(dot -> dot.hasDigest()
+                && Locator.toPartition(dot.locator()) == partition
+                && items.stream().anyMatch(item -> dot.namesKey(item.key())));
     }
 }

@@ -15,13 +15,13 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.read.PartitionLoader;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.Replica;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,24 +93,25 @@ final class PartitionQueue {
         unanswered.add(pending);
         arrivals.add(pending);
         environment.heapBytes().addAndGet(pending.getByteCount());
-        loader.retainRows(pending.getScope());
+        pending.retainRows(loader);
         notifyListener();
     }
 
-    /** Evaluates the waiting requests that can run now, and proposes their result. */
-    void startCycle(Leadership leadership) {
+    /** Evaluates the waiting requests that can run now, and proposes their result. Returns {@link Cycle#getWorkCount}. */
+    int startCycle(Leadership leadership) {
         if (loader.isObsolete()) {
             loader.close();
             loader = createLoader();
-            unanswered.forEach(pending -> loader.retainRows(pending.getScope()));
+            unanswered.forEach(pending -> pending.retainRows(loader));
         }
         loader.startReads();
         // C4: a request that arrived after a round began must not rely on that round's reports.
         Cycle repeated = repeats.isEmpty() ? null : evaluateRequests(repeats);
         boolean isRepeat = repeated != null && !repeated.getMembers().isEmpty();
         Cycle cycle = repeated != null && isRepeat ? repeated : evaluateRequests(arrivals);
+        int workCount = cycle.getWorkCount() + (repeated == null || isRepeat ? 0 : repeated.getWorkCount());
         if (cycle.getMembers().isEmpty()) {
-            return;
+            return workCount;
         }
         Decision decision = cycle.createDecision(leadership);
         hasUnpublishedDecision = decision != null;
@@ -119,13 +120,13 @@ final class PartitionQueue {
         ReadSet reads = isRepeat ? ReadSet.EMPTY : cycle.createReadSet();
         leadership.propose(decision, null, reads, reports -> handleChosen(leadership, cycle, decision, reports));
         notifyListener();
+        return workCount;
     }
 
     /** Refuses the requests that have waited until their deadline, with {@code defaultCause} unless a cycle has left them out. */
     void refuseOverdueRequests(Supplier<Refusal> defaultCause) {
-        Predicate<PendingTransaction> isOverdue = pending -> pending.getDeadlineMicros() <= node.getMonotonicMicros();
-        for (PendingTransaction pending : Stream.concat(
-                        repeats.stream().filter(isOverdue), arrivals.stream().takeWhile(isOverdue))
+        for (PendingTransaction pending : Stream.concat(repeats.stream(), arrivals.stream())
+                .filter(waiting -> waiting.getDeadlineMicros() <= node.getMonotonicMicros())
                 .toList()) {
             refuseRequest(pending, Objects.requireNonNullElseGet(pending.getDelayCause(), defaultCause));
         }
@@ -145,6 +146,7 @@ final class PartitionQueue {
     private Cycle evaluateRequests(Set<PendingTransaction> waiting) {
         var cycle = new Cycle(environment, replica, loader, firstKey);
         var refusals = new LinkedHashMap<PendingTransaction, Refusal>();
+        var extended = new ArrayList<PendingTransaction>();
         UnseenWrites checked = null;
         for (Iterator<PendingTransaction> iterator = waiting.iterator(); iterator.hasNext() && !cycle.isFull(); ) {
             PendingTransaction pending = iterator.next();
@@ -156,10 +158,14 @@ final class PartitionQueue {
             try {
                 if ((unseen != null && !unseen.isEmpty())
                         || pending.skipCycle(node.state().getFrontier())
-                        || !loader.hasLoadedRows(pending.getScope())) {
+                        || !cycle.hasLoadedRows(pending)) {
                     continue;
                 }
                 Refusal refusal = cycle.tryAdd(pending);
+                if (Cycle.SCOPE_EXTENDED.equals(refusal)) {
+                    extended.add(pending);
+                    continue;
+                }
                 pending.setDelayCause(refusal, node.state().getFrontier());
                 if (refusal == null) {
                     iterator.remove();
@@ -171,7 +177,14 @@ final class PartitionQueue {
                 refusals.put(pending, Refusal.of(e.getCode(), String.valueOf(e.getMessage())));
             }
         }
+        for (PendingTransaction pending : extended) {
+            repeats.remove(pending);
+            arrivals.add(pending);
+        }
         refusals.forEach(this::refuseRequest);
+        if (!extended.isEmpty() || (cycle.isFull() && !refusals.isEmpty())) {
+            notifyListener();
+        }
         return cycle;
     }
 
@@ -204,6 +217,7 @@ final class PartitionQueue {
         for (Cycle.Member member : cycle.getMembers()) {
             environment.incrementCounter(TransactionCounter.REEVALUATED);
             member.pending().setUnseenWrites(unseen);
+            environment.replyBytes().addAndGet(member.pending().replaceReplyBytes(0));
             member.pending().setDelayCause(cause, node.state().getFrontier());
             repeats.add(member.pending());
         }
@@ -252,7 +266,8 @@ final class PartitionQueue {
         if (unanswered.remove(pending)) {
             arrivals.remove(pending);
             repeats.remove(pending);
-            loader.releaseRows(pending.getScope());
+            pending.releaseRows(loader);
+            environment.replyBytes().addAndGet(pending.replaceReplyBytes(0));
             environment.heapBytes().addAndGet(-pending.getByteCount());
             environment.incrementCounter(counter);
             closeIfIdle();

@@ -1,12 +1,15 @@
 package io.causalkv.protocol.transaction;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.model.ReadScope;
+import io.causalkv.protocol.read.PartitionLoader;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.request.RequestWeight;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +17,25 @@ import org.jspecify.annotations.Nullable;
 final class PendingTransaction {
     private final Request.Transact request;
     private final Consumer<Reply> onReply;
-    private final ReadScope scope;
     private final long byteCount;
     private final long deadlineMicros;
+
+    /** It grows while the transaction searches for a live field. */
+    private ReadScope scope;
+
+    private boolean searchesFields;
+
+    /** Whether the last round's read set was the whole partition, because no live field was found. */
+    private boolean provesAbsence;
+
+    /** The revision of its first evaluation, or 0. */
+    private long startMicros;
+
+    /** It is not evaluated before the frontier has reached this timestamp. */
+    private long awaitedExpiry;
+
+    /** What it has added to {@link TransactionEnvironment#replyBytes}. */
+    private long replyBytes;
 
     /** Why the last cycle left it out. */
     private @Nullable Refusal delayCause;
@@ -47,6 +66,64 @@ final class PendingTransaction {
         return scope;
     }
 
+    boolean searchesFields() {
+        return searchesFields;
+    }
+
+    /** Makes {@code loader} load what the transaction reads, until {@link #releaseRows}. */
+    void retainRows(PartitionLoader loader) {
+        loader.retainRows(scope);
+        if (searchesFields) {
+            loader.retainSearch();
+        }
+    }
+
+    void releaseRows(PartitionLoader loader) {
+        loader.releaseRows(scope);
+        if (searchesFields) {
+            loader.releaseSearch();
+        }
+    }
+
+    /** Starts the search for a live field, unless it has started, and adds {@code key} to the scope. */
+    void extendScope(PartitionLoader loader, Key key) {
+        if (!scope.containsKey(key)) {
+            scope = scope.addKey(key);
+            loader.retainRows(new ReadScope(List.of(key), false));
+        }
+        if (!searchesFields) {
+            searchesFields = true;
+            loader.retainSearch();
+        }
+        // C5: no round has reported the unseen writes of that key.
+        unseenWrites = null;
+    }
+
+    boolean provesAbsence() {
+        return provesAbsence;
+    }
+
+    void setProvesAbsence(boolean newValue) {
+        provesAbsence = newValue;
+    }
+
+    /** Returns the {@code revision} of the first call. */
+    long recordStartTime(long revision) {
+        startMicros = startMicros == 0 ? revision : startMicros;
+        return startMicros;
+    }
+
+    void setAwaitedExpiry(long expiry) {
+        awaitedExpiry = expiry;
+    }
+
+    /** Returns by how much the size of its reply has changed. */
+    long replaceReplyBytes(long newByteCount) {
+        long addedBytes = newByteCount - replyBytes;
+        replyBytes = newByteCount;
+        return addedBytes;
+    }
+
     long getByteCount() {
         return byteCount;
     }
@@ -67,11 +144,12 @@ final class PendingTransaction {
         skipCount = cause == null ? 0 : delayCount++;
     }
 
-    /** Returns whether the current cycle should not evaluate it again. It is always evaluated after {@code frontier} has advanced. */
+    /** Returns whether the current cycle should not evaluate it again. An advance of {@code frontier} ends every delay but an expiry's. */
     boolean skipCycle(Context frontier) {
-        return delayCause != null
-                && delayFrontierTimestamp == frontier.getTimestamp()
-                && (delayCause.code() == ErrorCode.TOO_MANY_DEPENDENCIES || skipCount-- > 0);
+        return frontier.getTimestamp() < awaitedExpiry
+                || (delayCause != null
+                        && delayFrontierTimestamp == frontier.getTimestamp()
+                        && (delayCause.code() == ErrorCode.TOO_MANY_DEPENDENCIES || skipCount-- > 0));
     }
 
     /** Returns what the voters of its first round have reported, or null before that. */
@@ -80,7 +158,7 @@ final class PendingTransaction {
         return unseenWrites;
     }
 
-    void setUnseenWrites(UnseenWrites reported) {
+    void setUnseenWrites(@Nullable UnseenWrites reported) {
         unseenWrites = reported;
     }
 

@@ -3,8 +3,8 @@ package io.causalkv.protocol.transaction;
 import static io.causalkv.core.Invariants.checkInvariant;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
-import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.request.Refusal;
@@ -21,23 +21,21 @@ final class ResultVersions {
      * or loses to both. V2: no such write has a timestamp up to the common settled position, while a tombstone that only some
      * replicas have purged does. A result is therefore raised to that position.
      *
-     * @param base null if the key has no version
+     * @param base null if the key has no version and no mask
      */
-    static Version createVersion(Replica replica, @Nullable Versioned base, long revision) {
+    static Version createVersion(Replica replica, @Nullable Version base, long revision) {
         long floor = replica.getCommonSettledPosition();
-        Version version = base == null || base.version().timestamp() < floor
+        Version version = base == null || base.timestamp() < floor
                 ? new Version(floor, 0, revision)
-                : new Version(base.version().timestamp(), base.version().id(), revision);
-        checkInvariant(base == null || version.isNewerThan(base.version()), "a result does not exceed its base");
+                : new Version(base.timestamp(), base.id(), revision);
+        checkInvariant(base == null || !base.isNewerThan(version), "a result is below its base");
         return version;
     }
 
     /** V4: refuses an {@code item} that an import could still overwrite. A higher version would overwrite unseen plain writes. */
     static @Nullable Refusal checkImports(HoldTable holds, WriteItem item) {
         for (PurgeHold hold : holds.getActiveHolds()) {
-            // A hold names only the keyspaces of its items that have a sort key.
-            if (item.version().timestamp() <= hold.maxTimestamp()
-                    && (item.key().getSortKey().length == 0 || hold.includesKeyspace(item.key()))) {
+            if (item.version().timestamp() <= hold.maxTimestamp() && mayWriteKey(hold, item.key())) {
                 return Refusal.of(
                         ErrorCode.VERSION_EXPIRED,
                         "import " + hold.name()
@@ -46,5 +44,13 @@ final class ResultVersions {
             }
         }
         return null;
+    }
+
+    /** Each part of an import adds the keyspaces of its items with a sort key to the hold before its digest. An ingestion adds none. */
+    private static boolean mayWriteKey(PurgeHold hold, Key key) {
+        return key.getSortKey().length == 0
+                || hold.includesKeyspace(key)
+                || hold.isIngestion()
+                || hold.finishedParts().cardinality() + hold.digestsByPart().size() < hold.partCount();
     }
 }

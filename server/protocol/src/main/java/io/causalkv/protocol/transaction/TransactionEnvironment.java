@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * The parts of a node that transactions use.
  *
  * @param heapBytes the size of the requests in progress, and of the rows that are loaded for them
+ * @param replyBytes the size of the large results that await their round
  */
 record TransactionEnvironment(
         LocalNode node,
@@ -20,6 +21,7 @@ record TransactionEnvironment(
         WriteService writes,
         ContextCompactor compactor,
         AtomicLong heapBytes,
+        AtomicLong replyBytes,
         Map<TransactionCounter, Long> counts) {
     void incrementCounter(TransactionCounter counter) {
         counts.merge(counter, 1L, Long::sum);

@@ -3,6 +3,7 @@ package io.causalkv.protocol.transaction;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.core.wire.AttemptBounds;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.consensus.ConsensusService;
@@ -85,6 +86,12 @@ public final class TransactionRouter {
         if (!FeatureLevels.hasLevel5(node.getMap())) {
             return Refusal.of(
                     ErrorCode.FEATURE_NOT_ENABLED, FeatureLevels.describeMissingLevel5("a transaction", node.getMap()));
+        }
+        if (!FeatureLevels.hasLevel6(node.getMap())
+                && (request.transaction().needsLevel6() || !request.bounds().equals(AttemptBounds.NONE))) {
+            return Refusal.of(
+                    ErrorCode.FEATURE_NOT_ENABLED,
+                    "the transaction needs feature level 6; upgrade every node, then run 'causalkv topology upgrade'");
         }
         if (!key.isWellFormed()) {
             return Refusal.forMalformedKey();

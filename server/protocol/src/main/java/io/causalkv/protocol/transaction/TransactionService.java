@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -44,7 +45,7 @@ public final class TransactionService implements TransactionHandler {
     private final DecisionPublisher publisher;
     private final Map<Key, PartitionQueue> queuesByFirstKey = new LinkedHashMap<>();
     /** The queues that start a cycle with the next log batch. */
-    private final Set<PartitionQueue> readyQueues = new LinkedHashSet<>();
+    private final SequencedSet<PartitionQueue> readyQueues = new LinkedHashSet<>();
     /** The queues that await a change of the replica, the frontier or the leadership. */
     private final Set<PartitionQueue> blockedQueues = new LinkedHashSet<>();
 
@@ -75,6 +76,7 @@ public final class TransactionService implements TransactionHandler {
                 readAdmission,
                 writes,
                 compactor,
+                new AtomicLong(),
                 new AtomicLong(),
                 new EnumMap<>(TransactionCounter.class));
         this.node = node;
@@ -109,15 +111,18 @@ public final class TransactionService implements TransactionHandler {
         if (readyQueues.isEmpty()) {
             return;
         }
-        List<PartitionQueue> queues = List.copyOf(readyQueues);
-        readyQueues.clear();
-        for (PartitionQueue queue : queues) {
+        int workCount = 0;
+        for (int count = readyQueues.size(); count > 0 && workCount < Cycle.MAX_WORK_COUNT; count--) {
+            PartitionQueue queue = readyQueues.removeFirst();
             if (queue.needsCycle()) {
-                startCycle(queue);
+                workCount += startCycle(queue);
             }
             if (queue.needsCycle()) {
                 blockedQueues.add(queue);
             }
+        }
+        if (!readyQueues.isEmpty()) {
+            node.commits().runAfterCommit(node.commits()::requestFlush);
         }
     }
 
@@ -191,17 +196,18 @@ public final class TransactionService implements TransactionHandler {
         return environment;
     }
 
-    private void startCycle(PartitionQueue queue) {
+    /** Returns the work that it has done; see {@link Cycle#MAX_WORK_COUNT}. */
+    private int startCycle(PartitionQueue queue) {
         Replica replica = queue.getReplica();
         Leadership leadership = replica.isReplaced() ? null : consensus.acquireLeadership(replica);
         if (leadership != null) {
-            queue.startCycle(leadership);
-            return;
+            return queue.startCycle(leadership);
         }
         Refusal refusal = checkLeader(replica);
         if (refusal != null) {
             queue.refuseWaitingRequests(refusal);
         }
+        return 0;
     }
 
     private @Nullable Refusal checkAdmission(Replica replica, @Nullable PartitionQueue queue) {

@@ -26,6 +26,7 @@ import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.TransactionCluster;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @SuppressWarnings("FutureReturnValueIgnored") // Background requests are judged by their effects.
 class ResultVersionTest {
     private static final Transaction INCREMENT = Transaction.of(new Step.Add(KEY, 1));
+    private static final Transaction FIELD_INCREMENT =
+            Transaction.of(new Step.Add(TransactionCluster.createItemKey(0), 1));
 
     private final TransactionCluster cluster = TransactionCluster.startWithLeader(SHORT_AGE_CONFIG);
 
@@ -137,6 +140,38 @@ class ResultVersionTest {
     }
 
     @Test
+    void refusesTheDeleteOfAnAbsentItemThatAnImportMayBring() {
+        long timestamp = cluster.nodes.getClusterTimeMicros();
+        mergeHold(PurgeHold.createActive("catalog", "", timestamp, timestamp, 1).withKeyspaceFilter(0));
+
+        assertRefusal(cluster.sendTransaction(0, Transaction.of(new Step.Delete(KEY))), ErrorCode.VERSION_EXPIRED);
+        assertRefusal(
+                cluster.sendTransaction(0, Transaction.of(new Step.DeletePartition(KEY))), ErrorCode.VERSION_EXPIRED);
+    }
+
+    @Test
+    void refusesAFieldDuringARepositoryRestore() {
+        mergeHold(PurgeHold.createIngestion("restore", "", cluster.nodes.getClusterTimeMicros()));
+
+        assertRefusal(cluster.sendTransaction(0, FIELD_INCREMENT), ErrorCode.VERSION_EXPIRED);
+    }
+
+    @Test
+    void refusesAFieldUntilEveryPartOfAnImportHasNamedItsKeyspaces() {
+        long timestamp = cluster.nodes.getClusterTimeMicros();
+        PurgeHold hold = PurgeHold.createActive("catalog", "", timestamp, timestamp, 3)
+                .withKeyspaceFilter(0)
+                .withFinishedPart(0)
+                .withAbsentDigests(Map.of(1, 7L));
+        mergeHold(hold);
+        assertRefusal(cluster.sendTransaction(0, FIELD_INCREMENT), ErrorCode.VERSION_EXPIRED);
+
+        mergeHold(hold.withAbsentDigests(Map.of(2, 8L)));
+
+        assertThat(cluster.runTransaction(0, FIELD_INCREMENT).isApplied()).isTrue();
+    }
+
+    @Test
     void leavesAnUndecidedResultToTheNextLeader() {
         cluster.sendWrite(0, cluster.createWrite(KEY, "5"));
         cluster.startTransaction(0, INCREMENT);
@@ -192,5 +227,10 @@ class ResultVersionTest {
                 .replicas()
                 .getFirst()
                 .status();
+    }
+
+    private void mergeHold(PurgeHold hold) {
+        cluster.nodes.getNode(0).runAction(protocol -> protocol.getPurgeHolds().mergeHold(hold));
+        cluster.runFor(SECOND);
     }
 }

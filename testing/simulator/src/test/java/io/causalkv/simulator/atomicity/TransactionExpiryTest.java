@@ -1,0 +1,236 @@
+package io.causalkv.simulator.atomicity;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static io.causalkv.simulator.support.TransactionCluster.KEY;
+import static io.causalkv.simulator.support.TransactionCluster.createItemKey;
+import static io.causalkv.simulator.support.TransactionCluster.encodeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.Expiration;
+import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.support.ScriptedCluster;
+import io.causalkv.simulator.support.TransactionCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transactions beside the expiry of an item or of a partition's fields. */
+class TransactionExpiryTest {
+    private static final Key FIELD = createItemKey(0);
+    private static final Key OTHER_FIELD = createItemKey(1);
+    private static final Transaction INCREMENT = Transaction.of(new Step.Add(FIELD, 1));
+
+    private final TransactionCluster cluster = TransactionCluster.startWithLeader(ProtocolConfig.DEFAULT);
+
+    @Test
+    void showsEqualExpiriesTogether() {
+        long expiry = getTime() + SECOND;
+        writeItems(List.of(FIELD, OTHER_FIELD), "1", expiry);
+        runUntilTime(expiry + MILLISECOND);
+
+        var reply = (Reply.Transacted) cluster.sendTransaction(0, Transaction.of(new Step.Read(FIELD)));
+
+        assertThat(reply.outcome().getLastResult().findItem()).isNull();
+        assertThat(reply.context().getTimestamp()).isGreaterThanOrEqualTo(expiry);
+        assertThat(cluster.listResults(0)).isEmpty();
+    }
+
+    @Test
+    void readsAPartitionWhoseItemsExpireContinually() {
+        long firstExpiry = getTime() + 500 * MILLISECOND;
+        cluster.runTransaction(
+                0,
+                Transaction.of(IntStream.range(0, 1000)
+                        .mapToObj(index -> new Step.Put(
+                                createItemKey(index),
+                                new byte[1],
+                                new Expiration(firstExpiry + index * 10 * MILLISECOND, false)))
+                        .toArray(Step[]::new)));
+        runUntilTime(firstExpiry + SECOND + MILLISECOND);
+
+        TransactionOutcome outcome = cluster.runTransaction(
+                0, Transaction.of(new Step.ReadPartition(KEY, false), new Step.Put(KEY, new byte[1])));
+
+        assertThat(outcome.results().getFirst().number()).isBetween(800L, 899L);
+    }
+
+    @Test
+    void restartsACounterWhoseRevisionIsAfterTheExpiryOfItsHash() {
+        long expiry = createHash(SECOND);
+        runUntilTime(expiry - 300 * MILLISECOND);
+        Key otherKey = ScriptedCluster.getKeys(0).getLast();
+        cluster.sendWrite(0, new Request.Write(0, otherKey, new byte[1], new Version(expiry, 0), Context.EMPTY));
+
+        assertThat(cluster.runTransaction(0, INCREMENT).getLastResult().number())
+                .isOne();
+        assertThat(getTime()).isGreaterThan(expiry);
+    }
+
+    @Test
+    void keepsTheFieldsOfATransactionThatFailsAfterItHasExpiredThem() {
+        writeItems(List.of(FIELD), "5", Versioned.NO_EXPIRY);
+
+        TransactionOutcome outcome = cluster.runTransaction(
+                0,
+                Transaction.of(
+                        new Step.ExpirePartition(FIELD, new Expiration(1, false), false), new Step.Add(FIELD, -1, 0)));
+
+        assertThat(outcome.isApplied()).isFalse();
+        assertThat(cluster.getLatest(0, FIELD)).isEqualTo("5");
+    }
+
+    @Test
+    void keepsAnIncrementAfterTheExpiryAgainstALatePutFromBeforeIt() {
+        long expiry = createHash(SECOND);
+        Request.Write latePut = cluster.createWrite(FIELD, "100");
+        runUntilTime(expiry + SECOND);
+        cluster.runTransaction(0, INCREMENT);
+
+        cluster.sendWrite(1, latePut);
+
+        assertThat(cluster.getLatest(0, FIELD)).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheExpiryOfAFieldThatALateDeleteSpares(boolean readsWholePartition) {
+        var lateDelete = new Version(getTime(), 0);
+        cluster.runFor(MILLISECOND);
+        writeItems(List.of(FIELD), "5", Versioned.NO_EXPIRY);
+        cluster.runTransaction(
+                0,
+                Transaction.of(
+                        new Step.ExpirePartition(FIELD, new Expiration(60 * SECOND, true), readsWholePartition)));
+
+        deletePartition(lateDelete);
+
+        assertThat(getPartitionExpiry()).isNotEqualTo(Versioned.NO_EXPIRY);
+    }
+
+    @Test
+    void startsAPermanentHashAfterADeleteOfThePartition() {
+        createHash(60 * SECOND);
+        deletePartition(new Version(getTime(), 0));
+
+        cluster.runTransaction(0, Transaction.of(new Step.Add(OTHER_FIELD, 1)));
+
+        assertThat(cluster.getLatest(0, FIELD)).isNull();
+        assertThat(cluster.getLatest(0, OTHER_FIELD)).isEqualTo("1");
+        assertThat(getPartitionExpiry()).isEqualTo(Versioned.NO_EXPIRY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsTheExpiryOnlyIfNoFieldFollowsManyTombstones(boolean hasField) {
+        Key lastField = KEY.withSortKey(encodeText("last"));
+        createHash(600 * SECOND);
+        writeItems(List.of(lastField), hasField ? "1" : null, Versioned.NO_EXPIRY);
+        for (int start = 0; start < 12_000; start += 1000) {
+            writeItems(
+                    IntStream.range(start, start + 1000)
+                            .mapToObj(TransactionCluster::createItemKey)
+                            .sorted()
+                            .toList(),
+                    null,
+                    Versioned.NO_EXPIRY);
+        }
+        cluster.runFor(SECOND);
+
+        cluster.runTransaction(0, INCREMENT);
+
+        assertThat(hasHeader()).isEqualTo(hasField);
+    }
+
+    @Test
+    void endsTheExpiryAfterADeleteThatOnlyTheVotersHave() {
+        createHash(60 * SECOND);
+        cluster.runFor(SECOND);
+        cluster.dropMessages(300 * MILLISECOND, 0, PeerMessage.Append.class, PeerMessage.TransferChunk.class);
+        cluster.sendWrite(2, cluster.createWrite(FIELD, null));
+
+        cluster.runTransaction(0, Transaction.of(new Step.RemoveExpiryIfEmpty(KEY)));
+
+        assertThat(hasHeader()).isFalse();
+    }
+
+    @Test
+    void keepsTheExpiryForAFieldThatOnlyTheVotersHave() {
+        createHash(60 * SECOND);
+        cluster.runFor(SECOND);
+        cluster.dropMessages(500 * MILLISECOND, 0, PeerMessage.Append.class, PeerMessage.TransferChunk.class);
+        cluster.sendWrite(2, cluster.createWrite(OTHER_FIELD, "1"));
+        cluster.sendWrite(2, cluster.createWrite(FIELD, null));
+
+        cluster.runTransaction(0, INCREMENT);
+
+        assertThat(hasHeader()).isTrue();
+    }
+
+    @Test
+    void endsTheExpiryBetweenTheDeleteOfTheLastFieldAndAPut() {
+        createHash(60 * SECOND);
+
+        cluster.runTransaction(0, Transaction.of(new Step.Delete(FIELD), new Step.Put(OTHER_FIELD, new byte[1])));
+
+        assertThat(getPartitionExpiry()).isEqualTo(Versioned.NO_EXPIRY);
+    }
+
+    /** Gives {@link #FIELD} the value 5, and returns the expiry of its partition. */
+    private long createHash(long timeToLiveMicros) {
+        writeItems(List.of(FIELD), "5", Versioned.NO_EXPIRY);
+        long expiry = getTime() + timeToLiveMicros;
+        cluster.runTransaction(0, Transaction.of(new Step.ExpirePartition(KEY, new Expiration(expiry, false), true)));
+        return expiry;
+    }
+
+    private void writeItems(List<Key> keys, @Nullable String text, long expiry) {
+        var version = new Version(getTime(), 7);
+        List<WriteItem> items = keys.stream()
+                .map(key -> new WriteItem(key, version, text == null ? null : encodeText(text), expiry))
+                .toList();
+        cluster.sendWrite(0, new Request.Write(0, items, Context.EMPTY, false));
+    }
+
+    private void deletePartition(Version version) {
+        List<WriteItem> items = List.of(
+                new WriteItem(KEY, version, null, Versioned.NO_EXPIRY),
+                new WriteItem(PartitionHeader.createTombstoneKey(KEY), version, null, Versioned.NO_EXPIRY));
+        cluster.sendWrite(1, new Request.Write(0, items, Context.EMPTY, false));
+    }
+
+    private long getPartitionExpiry() {
+        return cluster.runTransaction(0, Transaction.of(new Step.DescribePartition(KEY)))
+                .getLastResult()
+                .items()
+                .getFirst()
+                .expiry();
+    }
+
+    private boolean hasHeader() {
+        return cluster.getLatest(0, PartitionHeader.createHeaderKey(KEY)) != null;
+    }
+
+    private long getTime() {
+        return cluster.nodes.getClusterTimeMicros();
+    }
+
+    private void runUntilTime(long timeMicros) {
+        cluster.runFor(timeMicros - getTime());
+    }
+}
