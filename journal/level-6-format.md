@@ -14,6 +14,8 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | partition tombstone | the reserved sort key `ffff9d41c7e20803` | one row deletes all older fields of a hash |
 | scan modes | the flags 8 (unmasked) and 16 (first field) of `Scan` | replicas apply a hash's header and tombstone |
 | bounds of a transaction's attempt | request type 171, with tagged fields (`AttemptBounds`) | version floor, deadline and the call's start |
+| a condition on the time | the condition type 8 and a time (8) (`Condition.TimeBefore`) | a script's commit fails if an expiry that it has set has passed |
+| a step for an empty hash | the step type 12 (`Step.RemoveExpiryIfEmpty`) | ends the expiry of a hash without fields, whatever the number of its rows |
 | deadline of a write | the flag 2 of `Write`, and 8 bytes | the time from which a time to live counts |
 | refusals | the error numbers 17 to 19, in wire version 4 | a passed deadline, a conflict with a transaction, a put that needs a transaction |
 

@@ -187,14 +187,18 @@ public final class PartitionLoader implements RowWatchers.Watcher {
         Predicate<Versioned> isLive = state -> state.isLive(timeMicros) && !mask.masksField(state.version());
         Key candidate = active.findCandidate(row -> !isLive.test(row), row -> {
             UnsettledWrite write = LatestRead.findNewestWrite(replica, row.key());
-            return !scope.containsKey(row.key()) && (write == null || !write.getEntry().supersedes(row));
+            return !scope.containsKey(row.key())
+                    && (write == null || !write.getEntry().supersedes(row));
         });
         if (candidate != null) {
             return candidate;
         }
         for (Key key : LatestRead.listUnsettledKeys(replica, range.start())) {
             UnsettledWrite write = LatestRead.findNewestWrite(replica, key);
-            if (write != null && isLive.test(write.getEntry()) && PartitionHeader.isFieldKey(key) && !scope.containsKey(key)) {
+            if (write != null
+                    && isLive.test(write.getEntry())
+                    && PartitionHeader.isFieldKey(key)
+                    && !scope.containsKey(key)) {
                 return key;
             }
         }

@@ -60,7 +60,7 @@ class TransactionExpiryTest {
                         .mapToObj(index -> new Step.Put(
                                 createItemKey(index),
                                 new byte[1],
-                                new Expiration(firstExpiry + index * 10 * MILLISECOND, false)))
+                                new Expiration(firstExpiry + index * 10L * MILLISECOND, false)))
                         .toArray(Step[]::new)));
         runUntilTime(firstExpiry + SECOND + MILLISECOND);
 
