@@ -32,7 +32,7 @@ public final class HistoryChecker {
         var sources = new Sources(rows, size, writes, history.getClockErrorMicros(), findings);
         CausalOrder order = TopologicalSorter.sortRows(rows, size, sources, findings);
         var refusals = new RefusalJudge(rows, writes, sources, timeline);
-        Suspects suspects = new SuspectFilter(rows, writes, sources, order, refusals, findings).findSuspects();
+        Suspects suspects = new SuspectFilter(history, writes, sources, order, refusals, findings).findSuspects();
         boolean[] isStale = ReachabilitySweep.decideSuspects(order, suspects);
         for (int suspect = 0; suspect < isStale.length; suspect++) {
             if (!isStale[suspect]) {

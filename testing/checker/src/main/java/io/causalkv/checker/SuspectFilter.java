@@ -2,7 +2,9 @@ package io.causalkv.checker;
 
 import static io.causalkv.checker.WriteIndex.NONE;
 
+import io.causalkv.checker.history.History;
 import io.causalkv.checker.history.RowType;
+import io.causalkv.checker.history.RowVersions;
 import io.causalkv.checker.history.Rows;
 import java.util.Arrays;
 import java.util.LongSummaryStatistics;
@@ -20,6 +22,7 @@ final class SuspectFilter {
     private static final int PREFETCH_POSITIONS = 256;
 
     private final Rows rows;
+    private final RowVersions rowVersions;
     private final WriteIndex writes;
     private final Sources sources;
     private final CausalOrder order;
@@ -38,13 +41,14 @@ final class SuspectFilter {
     private long prefetchSum;
 
     SuspectFilter(
-            Rows rows,
+            History history,
             WriteIndex writes,
             Sources sources,
             CausalOrder order,
             RefusalJudge refusals,
             Findings findings) {
-        this.rows = rows;
+        rows = history.getRows();
+        rowVersions = history.getTransactionLog().getRowVersions();
         this.writes = writes;
         this.sources = sources;
         this.order = order;
@@ -138,7 +142,7 @@ final class SuspectFilter {
 
     private void checkVersionOrder(int position, int ordinal, long pastTimestamp) {
         int row = order.getRow(position);
-        long timestamp = rows.getTimestamp(row);
+        long timestamp = rowVersions.getWriteTime(rows, row);
         int preload = writes.getPreload(rows.getKey(row));
         int indeterminateRow = indeterminateRows[order.getSession(position)];
         if (timestamp <= pastTimestamp && pastTimestamp != Long.MIN_VALUE) {

@@ -72,6 +72,21 @@ class TransactionCheckerTest {
     }
 
     @Test
+    void checksTheCausalOrderOfAKeyWhoseResultAConcurrentPutHasSuperseded() throws IOException {
+        String put =
+                "{'type':'put','session':'p','start_us':5,'end_us':15,'key':'x','timestamp':6,'version_id':0,'outcome':'ok'}";
+        String earlier = formatTransaction(7, 9, "y:1:0", "y:1:8");
+        String transaction = formatTransaction(10, 30, "x:1:0 y:1:8", "x:1:20");
+
+        assertThat(checkLines(put, earlier, transaction, formatSnapshot("x:1:20"), formatSnapshot("x:6:0")))
+                .isEmpty();
+        assertThat(checkLines(put, earlier, transaction, formatSnapshot("x:6:0"), formatSnapshot("x:1:20")))
+                .containsExactly(STALE_READ);
+        assertThat(checkLines(put, earlier, transaction, formatSnapshot("x:1:20 y:1:0")))
+                .containsExactly(STALE_READ);
+    }
+
+    @Test
     void findsAWriteSkew() throws IOException {
         assertThat(checkLines(
                         formatTransaction(10, 30, "x:1:0", "y:1:20"), formatTransaction(11, 30, "y:1:0", "x:1:21")))

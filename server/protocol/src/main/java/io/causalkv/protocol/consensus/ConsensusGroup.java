@@ -1,5 +1,6 @@
 package io.causalkv.protocol.consensus;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.ConsensusMessage;
@@ -7,6 +8,7 @@ import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.Register;
 import io.causalkv.protocol.model.RegisterChange;
+import io.causalkv.protocol.model.VoterSet;
 import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
@@ -15,6 +17,7 @@ import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.transfer.GapMerge;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The members of one definition of a shard, as this node's replica sees them.
@@ -38,6 +41,14 @@ record ConsensusGroup(LocalNode node, PeerMonitor peers, Replica replica, List<I
     int getQuorumSize() {
         int memberCount = replica.getShard().members().size();
         return Math.max(memberCount - 1, memberCount / 2 + 1);
+    }
+
+    VoterSet getVoters() {
+        return new VoterSet(
+                NodeSet.of(IntStream.concat(
+                                IntStream.of(node.id()), peerIds.stream().mapToInt(id -> id))
+                        .toArray()),
+                getQuorumSize());
     }
 
     /** Returns whether this node and the peers whose ids {@code peerFilter} selects are a quorum. */
@@ -73,7 +84,8 @@ record ConsensusGroup(LocalNode node, PeerMonitor peers, Replica replica, List<I
     /** Runs {@code onDurable} once the register reflects {@code change}, unless the shard has changed by then (C1). */
     void logChange(RegisterChange change, Runnable onDurable) {
         if (change.version().ballot().isAbove(getRegister().promised())
-                || change.version().sequence() > change.baseSequence()) {
+                || change.version().sequence() > change.baseSequence()
+                || !change.statusesById().isEmpty()) {
             Shard shard = replica.getShard();
             node.commits().stageRecord(new LogRecord.RegisterChanged(shard.id(), shard.rangeEpoch(), change));
         }

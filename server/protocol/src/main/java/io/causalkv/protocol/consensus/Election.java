@@ -65,17 +65,20 @@ final class Election {
     }
 
     /**
-     * Returns the decisions of the highest register. An accepted loss gives them up, because the round that replaced one may be
-     * among the lost data.
+     * Returns the valid decisions of the highest register, as validated. An accepted loss gives them up, because the round that
+     * replaced one may be among the lost data.
      */
     List<Decision> listOpenDecisions() {
-        Register highest = promisesByPeerId.values().stream()
-                .map(ConsensusMessage.Promise::register)
-                .reduce(group.getRegister(), Register::uniteWith);
-        return highest.accepted().ballot().position()
-                        > group.replica().getLoss().acceptedThrough()
-                ? highest.decisions()
-                : List.of();
+        var registersByMemberId = new HashMap<>(Map.of(group.node().id(), group.getRegister()));
+        promisesByPeerId.forEach((peerId, promise) -> registersByMemberId.put(peerId, promise.register()));
+        Register highest = registersByMemberId.values().stream().reduce(Register.UNUSED, Register::uniteWith);
+        if (highest.accepted().ballot().position() <= group.replica().getLoss().acceptedThrough()) {
+            return List.of();
+        }
+        return highest.decisions().stream()
+                .filter(new LoggedVotes(highest.accepted().ballot(), registersByMemberId)::isValid)
+                .map(decision -> decision.withStatus(Decision.Status.VALIDATED))
+                .toList();
     }
 
     private void sendPrepare(int peerId) {

@@ -2,9 +2,12 @@ package io.causalkv.protocol.consensus;
 
 import static io.causalkv.core.Invariants.checkInvariant;
 
+import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.protocol.message.ReadSet;
+import io.causalkv.protocol.message.VoteRequest;
 import io.causalkv.protocol.message.WriteReport;
 import io.causalkv.protocol.model.Ballot;
 import io.causalkv.protocol.model.Decision;
@@ -15,6 +18,7 @@ import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +38,8 @@ public final class Leadership {
     static final int MAX_REGISTER_BYTES = 12 << 20;
 
     private record Proposal(@Nullable Decision added, ReadSet reads, Consumer<List<WriteReport>> onChosen) {}
+
+    private record StagedProposal(VoteRequest request, WriteReport ownReport, Consumer<List<WriteReport>> onChosen) {}
 
     private final ShardConsensus owner;
     private final ConsensusGroup group;
@@ -62,7 +68,7 @@ public final class Leadership {
         this.group = group;
         this.handler = handler;
         this.ballot = ballot;
-        rounds = new Rounds(group, ballot, handler, this::isActive);
+        rounds = new Rounds(group, ballot, this::isActive);
     }
 
     public Replica getReplica() {
@@ -77,7 +83,23 @@ public final class Leadership {
 
     /** Returns a decision with a new id. */
     public Decision createDecision(long readPosition, List<WriteItem> items, Context dependencies) {
-        return new Decision(++lastDecisionId, readPosition, items, dependencies);
+        long id = ++lastDecisionId;
+        return FeatureLevels.hasLevel6(group.node().getMap())
+                ? new Decision(
+                        id,
+                        readPosition,
+                        items,
+                        dependencies,
+                        Versioned.NO_EXPIRY,
+                        Decision.Status.PROPOSED,
+                        group.getVoters())
+                : new Decision(id, readPosition, items, dependencies);
+    }
+
+    /** C5: returns whether a quorum has voted for {@code decision} with empty reports. Otherwise it must be replaced. */
+    public boolean isValidated(Decision decision) {
+        Decision open = decisionsById.get(decision.id());
+        return open != null && open.isValidated();
     }
 
     /**
@@ -93,7 +115,7 @@ public final class Leadership {
             ReadSet reads,
             Consumer<List<WriteReport>> onChosen) {
         checkInvariant(started, "a proposal precedes the publication of the recovered decisions");
-        if (replaced != null) {
+        if (replaced != null && decisionsById.containsKey(replaced.id())) {
             checkInvariant(!positionsByDecisionId.containsKey(replaced.id()), "a published decision was replaced");
             removeDecision(replaced.id());
         }
@@ -105,7 +127,7 @@ public final class Leadership {
     /** Records that the entry of {@code decision}, at {@code position} of this node's stream, has committed. */
     public void markPublished(Decision decision, long position) {
         if (isActive()) {
-            checkInvariant(decisionsById.containsKey(decision.id()), "a published decision is not in the register");
+            checkInvariant(isValidated(decision), "a published decision is not validated in the register");
             positionsByDecisionId.put(decision.id(), position);
             owner.requestService();
             startIfRecovered();
@@ -124,6 +146,7 @@ public final class Leadership {
         lastDecisionId = decisions.stream().mapToLong(Decision::id).max().orElse(0);
         rounds.startRound(
                 RegisterChange.createWhole(new RegisterVersion(ballot, sequence), decisions),
+                List.of(),
                 List.of(),
                 _ -> decisions.forEach(decision -> handler.publishDecision(this, decision)));
         startIfRecovered();
@@ -160,18 +183,10 @@ public final class Leadership {
         if ((proposals.isEmpty() && removedIds.isEmpty()) || !isActive()) {
             return;
         }
-        var included = new ArrayList<Proposal>();
+        var included = new ArrayList<StagedProposal>();
         var addedDecisions = new ArrayList<Decision>();
-        while (!proposals.isEmpty()) {
-            Decision added = proposals.element().added;
-            if (added != null) {
-                if (registerBytes + added.getByteCount() > MAX_REGISTER_BYTES) {
-                    break;
-                }
-                addDecision(added);
-                addedDecisions.add(added);
-            }
-            included.add(proposals.remove());
+        while (!proposals.isEmpty() && hasRoomFor(proposals.element().added)) {
+            included.add(stageProposal(proposals.remove(), addedDecisions));
         }
         long baseSequence = sequence;
         if (!addedDecisions.isEmpty() || !removedIds.isEmpty()) {
@@ -182,16 +197,58 @@ public final class Leadership {
         var change = new RegisterChange(
                 new RegisterVersion(ballot, sequence), baseSequence, addedDecisions, List.copyOf(removedIds));
         removedIds.clear();
-        rounds.startRound(change, included.stream().map(Proposal::reads).toList(), votes -> {
-            for (int index = 0; index < included.size() && isActive(); index++) {
-                int proposalIndex = index;
-                included.get(index)
-                        .onChosen
-                        .accept(votes.stream()
-                                .map(reports -> reports.get(proposalIndex))
-                                .toList());
+        rounds.startRound(
+                change,
+                included.stream().map(StagedProposal::request).toList(),
+                included.stream().map(StagedProposal::ownReport).toList(),
+                votes -> finishProposals(included, votes));
+    }
+
+    private boolean hasRoomFor(@Nullable Decision decision) {
+        return decision == null || registerBytes + decision.getByteCount() <= MAX_REGISTER_BYTES;
+    }
+
+    /** A later leader counts the proposer's vote as clean, so a decision that misses a write of this node never enters the register. */
+    private StagedProposal stageProposal(Proposal proposal, List<Decision> addedDecisions) {
+        Decision added = proposal.added;
+        var request = new VoteRequest(
+                proposal.reads, added == null || added.isValidated() ? VoteRequest.NO_DECISION : added.id());
+        WriteReport ownReport = handler.reportWrites(getReplica(), request);
+        if (request.hasDecision() && !ownReport.isEmpty()) {
+            request = new VoteRequest(proposal.reads, VoteRequest.NO_DECISION);
+        } else if (added != null) {
+            addDecision(added);
+            addedDecisions.add(added);
+        }
+        return new StagedProposal(request, ownReport, proposal.onChosen);
+    }
+
+    /** The validations are staged first, so no entry of a decision is logged before its validation. */
+    private void finishProposals(List<StagedProposal> included, Collection<List<WriteReport>> votes) {
+        if (!isActive()) {
+            return;
+        }
+        var validatedIds = new ArrayList<Long>();
+        var callbacks = new ArrayList<Runnable>();
+        for (int index = 0; index < included.size(); index++) {
+            int proposalIndex = index;
+            StagedProposal proposal = included.get(index);
+            List<WriteReport> reports =
+                    votes.stream().map(vote -> vote.get(proposalIndex)).toList();
+            if (proposal.request.hasDecision() && reports.stream().allMatch(WriteReport::isEmpty)) {
+                validatedIds.add(proposal.request.decisionId());
             }
-        });
+            callbacks.add(() -> proposal.onChosen.accept(reports));
+        }
+        if (!validatedIds.isEmpty()) {
+            validatedIds.forEach(id -> decisionsById.computeIfPresent(
+                    id, (_, decision) -> decision.withStatus(Decision.Status.VALIDATED)));
+            group.logChange(
+                    RegisterChange.createPromise(ballot).withStatus(validatedIds, Decision.Status.VALIDATED), () -> {});
+        }
+        for (int index = 0; index < callbacks.size() && isActive(); index++) {
+            callbacks.get(index).run();
+        }
     }
 
     private void startIfRecovered() {

@@ -3,6 +3,8 @@ package io.causalkv.protocol.consensus;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.ConsensusMessage;
 import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.model.Ballot;
+import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.model.Register;
 import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.model.Watermarks;
@@ -25,7 +27,7 @@ final class RegisterCopy {
     private final long copyId;
     private final Map<Integer, List<Watermarks>> watermarksByPeerId = new HashMap<>();
     private final Map<Integer, Long> sentAtMicrosByPeerId = new HashMap<>();
-    private Register highest = Register.UNUSED;
+    private final Map<Integer, Register> registersByPeerId = new HashMap<>();
 
     RegisterCopy(ConsensusGroup group) {
         this.group = group;
@@ -35,7 +37,7 @@ final class RegisterCopy {
 
     void handleReply(int peerId, ConsensusMessage.CopyReply reply) {
         if (reply.copyId() == copyId) {
-            highest = highest.uniteWith(reply.register());
+            registersByPeerId.merge(peerId, reply.register(), Register::uniteWith);
             watermarksByPeerId.putIfAbsent(peerId, reply.watermarks());
         }
     }
@@ -49,10 +51,25 @@ final class RegisterCopy {
             Shard shard = group.replica().getShard();
             node.commits()
                     .stageRecord(new LogRecord.RegisterCopied(
-                            shard.id(), shard.rangeEpoch(), highest, node.disk().getUnverifiedTimeMicros()));
+                            shard.id(),
+                            shard.rangeEpoch(),
+                            uniteRegisters(),
+                            node.disk().getUnverifiedTimeMicros()));
             return true;
         }
         return false;
+    }
+
+    /** A peer's clean votes are not this member's. As a proposer, it may have forgotten a validation, which only those votes prove. */
+    private Register uniteRegisters() {
+        group.peerIds().forEach(peerId -> registersByPeerId.putIfAbsent(peerId, Register.UNUSED));
+        Register highest = registersByPeerId.values().stream().reduce(Register.UNUSED, Register::uniteWith);
+        Ballot ballot = highest.accepted().ballot();
+        var votes = new LoggedVotes(ballot, registersByPeerId);
+        return highest.mapDecisions(decision -> decision.withStatus(
+                decision.isValidated() || (ballot.nodeId() == node.id() && votes.isValid(decision))
+                        ? Decision.Status.VALIDATED
+                        : Decision.Status.PROPOSED));
     }
 
     private void requestAnswer(int peerId) {

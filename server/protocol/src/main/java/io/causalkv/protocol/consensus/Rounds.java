@@ -1,7 +1,7 @@
 package io.causalkv.protocol.consensus;
 
 import io.causalkv.protocol.message.ConsensusMessage;
-import io.causalkv.protocol.message.ReadSet;
+import io.causalkv.protocol.message.VoteRequest;
 import io.causalkv.protocol.message.WriteReport;
 import io.causalkv.protocol.model.Ballot;
 import io.causalkv.protocol.model.Register;
@@ -9,11 +9,13 @@ import io.causalkv.protocol.model.RegisterChange;
 import io.causalkv.protocol.model.RegisterVersion;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerRouter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -26,7 +28,7 @@ final class Rounds {
 
     private record Round(
             RegisterVersion version,
-            List<ReadSet> reads,
+            List<VoteRequest> requests,
             long sentAtMicros,
             Map<Integer, List<WriteReport>> reportsByVoterId,
             Consumer<Collection<List<WriteReport>>> onChosen) {}
@@ -34,47 +36,48 @@ final class Rounds {
     private final ConsensusGroup group;
     private final LocalNode node;
     private final Ballot ballot;
-    private final TransactionHandler handler;
+
     private final BooleanSupplier isActive;
     private final SequencedMap<Long, Round> roundsByNumber = new LinkedHashMap<>();
     private final Map<Integer, Long> resentAtMicrosByPeerId = new HashMap<>();
+    /** By the number of the last round that must finish first. */
+    private final NavigableMap<Long, List<Runnable>> actionsByRoundNumber = new TreeMap<>();
+
     private long lastRoundNumber;
 
-    Rounds(ConsensusGroup group, Ballot ballot, TransactionHandler handler, BooleanSupplier isActive) {
+    Rounds(ConsensusGroup group, Ballot ballot, BooleanSupplier isActive) {
         this.group = group;
         node = group.node();
         this.ballot = ballot;
-        this.handler = handler;
+
         this.isActive = isActive;
     }
 
-    /** C4: logs the own vote, and then requests the others. {@code onChosen} gets each voter's reports on {@code reads}. */
-    void startRound(RegisterChange change, List<ReadSet> reads, Consumer<Collection<List<WriteReport>>> onChosen) {
+    /** C4: logs the own vote, and then requests the others. {@code onChosen} gets each voter's reports on {@code requests}. */
+    void startRound(
+            RegisterChange change,
+            List<VoteRequest> requests,
+            List<WriteReport> ownReports,
+            Consumer<Collection<List<WriteReport>>> onChosen) {
         group.logChange(change, () -> {
             if (isActive.getAsBoolean()) {
                 long roundNumber = ++lastRoundNumber;
                 roundsByNumber.put(
                         roundNumber,
-                        new Round(change.version(), reads, node.getMonotonicMicros(), new TreeMap<>(), onChosen));
-                var accept = new ConsensusMessage.Accept(roundNumber, change, reads);
+                        new Round(change.version(), requests, node.getMonotonicMicros(), new TreeMap<>(), onChosen));
+                var accept = new ConsensusMessage.Accept(roundNumber, change, requests);
                 group.peerIds().forEach(peerId -> group.sendMessage(peerId, accept));
-                handleVote(node.id(), createVote(group, handler, accept));
+                Register register = group.getRegister();
+                handleVote(
+                        node.id(),
+                        new ConsensusMessage.Vote(
+                                ballot,
+                                roundNumber,
+                                register.promised(),
+                                register.accepted().includes(change.version()),
+                                ownReports));
             }
         });
-    }
-
-    /** Returns this node's answer to {@code accept}, whose change the log must have applied. */
-    static ConsensusMessage.Vote createVote(
-            ConsensusGroup group, TransactionHandler handler, ConsensusMessage.Accept accept) {
-        Register register = group.getRegister();
-        return new ConsensusMessage.Vote(
-                accept.change().version().ballot(),
-                accept.roundNumber(),
-                register.promised(),
-                register.accepted().includes(accept.change().version()),
-                accept.reads().stream()
-                        .map(reads -> handler.reportWrites(group.replica(), reads))
-                        .toList());
     }
 
     void handleVote(int voterId, ConsensusMessage.Vote vote) {
@@ -89,8 +92,17 @@ final class Rounds {
             if (round.reportsByVoterId.size() >= group.getQuorumSize()) {
                 roundsByNumber.remove(vote.roundNumber());
                 round.onChosen.accept(round.reportsByVoterId.values());
+                runDueActions();
             }
         }
+    }
+
+    /** Runs {@code action} once the rounds that are in flight now have finished, which they may never do. */
+    void runAfterOpenRounds(Runnable action) {
+        actionsByRoundNumber
+                .computeIfAbsent(lastRoundNumber, _ -> new ArrayList<>())
+                .add(action);
+        runDueActions();
     }
 
     boolean isIdle() {
@@ -136,8 +148,17 @@ final class Rounds {
                 group.sendMessage(
                         peerId,
                         new ConsensusMessage.Accept(
-                                roundNumber, RegisterChange.createEmpty(round.version), round.reads));
+                                roundNumber, RegisterChange.createEmpty(round.version), round.requests));
             }
         });
+    }
+
+    private void runDueActions() {
+        while (!actionsByRoundNumber.isEmpty()
+                && (isIdle()
+                        || actionsByRoundNumber.firstKey()
+                                < roundsByNumber.firstEntry().getKey())) {
+            actionsByRoundNumber.pollFirstEntry().getValue().forEach(Runnable::run);
+        }
     }
 }

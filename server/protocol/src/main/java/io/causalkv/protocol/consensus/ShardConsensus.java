@@ -5,6 +5,7 @@ import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.ConsensusMessage;
 import io.causalkv.protocol.model.Ballot;
 import io.causalkv.protocol.model.RegisterChange;
+import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.model.ShardLoss;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerRouter;
@@ -70,6 +71,7 @@ final class ShardConsensus {
         if (successorId != ConsensusService.NO_LEADER) {
             return null;
         }
+        dropDeposedLeadership();
         if (leadership != null) {
             requestService();
             recordLeader(node.id());
@@ -91,8 +93,10 @@ final class ShardConsensus {
                         senderId,
                         RegisterChange.createPromise(prepare.ballot()),
                         () -> new ConsensusMessage.Promise(group.getRegister(), replica.listWatermarks()));
-            case ConsensusMessage.Accept accept ->
-                answerLeader(senderId, accept.change(), () -> Rounds.createVote(group, service.getHandler(), accept));
+            case ConsensusMessage.Accept accept -> {
+                PendingVote vote = PendingVote.createVote(group, service.getHandler(), accept);
+                answerLeader(senderId, vote.toChange(), () -> vote.toMessage(group.getRegister()));
+            }
             case ConsensusMessage.Promise promise -> {
                 observeBallot(promise.register().promised());
                 if (election != null) {
@@ -119,18 +123,15 @@ final class ShardConsensus {
                     requestService();
                 }
             }
-            case ConsensusMessage.CopyRequest request ->
-                // The commit applies all that was accepted from earlier starts of the sender.
-                node.commits().runAfterCommit(() -> {
-                    if (!replica.isReplaced()) {
-                        group.sendMessage(
-                                senderId,
-                                new ConsensusMessage.CopyReply(
-                                        request.copyId(),
-                                        group.getRegister(),
-                                        replica.isInitialized() ? replica.listWatermarks() : List.of()));
-                    }
-                });
+            case ConsensusMessage.CopyRequest request -> {
+                if (leadership == null) {
+                    answerCopyRequest(senderId, request);
+                } else {
+                    // An open round may count a clean vote that the sender has forgotten, so its copy needs the
+                    // outcome.
+                    leadership.getRounds().runAfterOpenRounds(() -> answerCopyRequest(senderId, request));
+                }
+            }
             case ConsensusMessage.CopyReply reply -> {
                 if (copy != null) {
                     copy.handleReply(senderId, reply);
@@ -227,6 +228,8 @@ final class ShardConsensus {
         if (!getHighestBallot().isAbove(ballot)) {
             recordLeader(leaderId);
         }
+        // A validation that this node staged after the change would be missing from its answer.
+        highestBallot = Ballot.selectHigher(highestBallot, ballot);
         group.logChange(change, () -> {
             requestService();
             dropUnusableBallot();
@@ -238,6 +241,34 @@ final class ShardConsensus {
                 group.sendMessage(leaderId, answer.get());
             }
         });
+    }
+
+    /** The commit applies all that was accepted from earlier starts of the requester. */
+    private void answerCopyRequest(int requesterId, ConsensusMessage.CopyRequest request) {
+        node.commits().runAfterCommit(() -> {
+            if (!replica.isReplaced()) {
+                group.sendMessage(
+                        requesterId,
+                        new ConsensusMessage.CopyReply(
+                                request.copyId(),
+                                group.getRegister(),
+                                replica.isInitialized() ? replica.listWatermarks() : List.of()));
+            }
+        });
+    }
+
+    /** An idle leader sends no round, so only the statuses tell it of an election that it has missed. */
+    private void dropDeposedLeadership() {
+        if (leadership == null || !leadership.isIdle()) {
+            return;
+        }
+        for (int peerId : group.peerIds()) {
+            ReplicaStatus status = group.peers().findLatestStatus(peerId, replica);
+            if (status != null && status.getPromisedPosition() > highestBallot.position()) {
+                highestBallot = new Ballot(status.getPromisedPosition(), peerId);
+                leadership = null;
+            }
+        }
     }
 
     /** Open decisions hold back the purge horizon, and one of them may be chosen and unpublished. */

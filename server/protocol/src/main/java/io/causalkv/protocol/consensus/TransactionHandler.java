@@ -1,6 +1,6 @@
 package io.causalkv.protocol.consensus;
 
-import io.causalkv.protocol.message.ReadSet;
+import io.causalkv.protocol.message.VoteRequest;
 import io.causalkv.protocol.message.WriteReport;
 import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.state.Replica;
@@ -19,6 +19,6 @@ public interface TransactionHandler {
     /** This node has stopped leading {@code replica}, or another member is about to lead. A later leader may publish any proposed decision. */
     void handleLeaderChange(Replica replica);
 
-    /** Returns the contents of this node's vote on a proposal with {@code reads}. */
-    WriteReport reportWrites(Replica replica, ReadSet reads);
+    /** Returns the contents of this node's vote on {@code request}. */
+    WriteReport reportWrites(Replica replica, VoteRequest request);
 }

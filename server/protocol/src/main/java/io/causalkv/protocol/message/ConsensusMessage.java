@@ -15,13 +15,13 @@ public sealed interface ConsensusMessage {
     record Promise(Register register, List<Watermarks> watermarks) implements ConsensusMessage {}
 
     /** Requests a {@link Vote} for the round {@code roundNumber} of the ballot of {@code change}. */
-    record Accept(long roundNumber, RegisterChange change, List<ReadSet> reads) implements ConsensusMessage {}
+    record Accept(long roundNumber, RegisterChange change, List<VoteRequest> requests) implements ConsensusMessage {}
 
     /**
      * Answers the {@link Accept} with {@code ballot} and {@code roundNumber}. It is a refusal if {@code promised} is higher.
      *
-     * @param accepted false if the sender lacks an earlier change
-     * @param reports one for each read set
+     * @param accepted false if the sender lacks an earlier change, or has not logged its clean votes
+     * @param reports one for each of the requests
      */
     record Vote(Ballot ballot, long roundNumber, Ballot promised, boolean accepted, List<WriteReport> reports)
             implements ConsensusMessage {}

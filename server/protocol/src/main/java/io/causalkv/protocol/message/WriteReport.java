@@ -19,6 +19,10 @@ public record WriteReport(List<Write> writes, List<SettledBound> bounds) {
     /** A version of {@code key} in the entry at {@code position} of the stream of {@code origin}. */
     public record Write(Key key, Version version, int origin, long position) {}
 
+    public boolean isEmpty() {
+        return writes.isEmpty() && bounds.isEmpty();
+    }
+
     static void writeReport(ByteBuf output, WriteReport report) {
         Fields.writeList(output, report.writes, (buffer, write) -> {
             Fields.writeKey(buffer, write.key());

@@ -2,7 +2,10 @@ package io.causalkv.protocol.model;
 
 import io.causalkv.core.map.LocatorSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -18,26 +21,32 @@ public record Register(Ballot promised, RegisterVersion accepted, List<Decision>
         return promised.isAbove(Ballot.NONE);
     }
 
-    /** Promises the ballot of {@code change}, and accepts its value if that is newer and applies to this version. */
+    /** Promises the ballot of {@code change}, accepts its value if that is newer and applies to this version, and records its statuses. */
     public Register applyChange(RegisterChange change) {
         Ballot ballot = change.version().ballot();
-        if (!canAccept(change)) {
-            return new Register(Ballot.selectHigher(promised, ballot), accepted, decisions);
-        }
-        Set<Long> removedIds = Set.copyOf(change.removedIds());
-        Stream<Decision> retained = change.baseSequence() == RegisterChange.NO_BASE
-                ? Stream.empty()
-                : decisions.stream().filter(decision -> !removedIds.contains(decision.id()));
-        return new Register(
-                ballot,
-                change.version(),
-                Stream.concat(retained, change.addedDecisions().stream()).toList());
+        Register changed = canAccept(change)
+                ? acceptValue(change)
+                : new Register(Ballot.selectHigher(promised, ballot), accepted, decisions);
+        return changed.accepted.ballot().equals(ballot) ? changed.raiseStatuses(change.statusesById()) : changed;
     }
 
-    /** Returns the higher promise, with the value that has the higher version. */
+    /** Returns the higher promise, with the value that has the higher version, and the higher status of each of its decisions. */
     public Register uniteWith(Register other) {
-        Register newer = other.accepted.isAbove(accepted) ? other : this;
-        return new Register(Ballot.selectHigher(promised, other.promised), newer.accepted, newer.decisions);
+        boolean isOtherNewer = other.accepted.isAbove(accepted);
+        Register newer = isOtherNewer ? other : this;
+        return new Register(Ballot.selectHigher(promised, other.promised), newer.accepted, newer.decisions)
+                .raiseStatuses((isOtherNewer ? this : other).collectStatuses(newer.accepted.ballot()));
+    }
+
+    /** Returns the statuses of the decisions by id, or none if the value was not accepted under {@code ballot}. */
+    public Map<Long, Decision.Status> collectStatuses(Ballot ballot) {
+        return accepted.ballot().equals(ballot)
+                ? decisions.stream().collect(Collectors.toMap(Decision::id, Decision::status))
+                : Map.of();
+    }
+
+    public Register mapDecisions(UnaryOperator<Decision> mapper) {
+        return new Register(promised, accepted, decisions.stream().map(mapper).toList());
     }
 
     /** Returns the part of the register that a split gives to the shard with {@code locators}. */
@@ -53,6 +62,29 @@ public record Register(Ballot promised, RegisterVersion accepted, List<Decision>
     /** Returns the lowest {@link Decision#readPosition}, or {@link Long#MAX_VALUE} if no decision is open. */
     public long computeReadPosition() {
         return decisions.stream().mapToLong(Decision::readPosition).min().orElse(Long.MAX_VALUE);
+    }
+
+    private Register acceptValue(RegisterChange change) {
+        Ballot ballot = change.version().ballot();
+        if (change.baseSequence() == RegisterChange.NO_BASE) {
+            return new Register(ballot, change.version(), change.addedDecisions())
+                    .raiseStatuses(collectStatuses(ballot));
+        }
+        Set<Long> removedIds = Set.copyOf(change.removedIds());
+        Stream<Decision> retained = decisions.stream().filter(decision -> !removedIds.contains(decision.id()));
+        return new Register(
+                ballot,
+                change.version(),
+                Stream.concat(retained, change.addedDecisions().stream()).toList());
+    }
+
+    private Register raiseStatuses(Map<Long, Decision.Status> statusesById) {
+        return statusesById.isEmpty()
+                ? this
+                : mapDecisions(decision -> {
+                    Decision.Status status = statusesById.getOrDefault(decision.id(), decision.status());
+                    return status.compareTo(decision.status()) > 0 ? decision.withStatus(status) : decision;
+                });
     }
 
     private boolean canAccept(RegisterChange change) {

@@ -1,16 +1,28 @@
 package io.causalkv.protocol.model;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Takes a {@link Register} to {@code version}.
  *
  * @param baseSequence that of the version, under the same ballot, to which it applies, or {@link #NO_BASE}
+ * @param statusesById what the member has learned of decisions under the ballot. It is only logged, from feature level 6
  */
 public record RegisterChange(
-        RegisterVersion version, long baseSequence, List<Decision> addedDecisions, List<Long> removedIds) {
+        RegisterVersion version,
+        long baseSequence,
+        List<Decision> addedDecisions,
+        List<Long> removedIds,
+        Map<Long, Decision.Status> statusesById) {
     /** As {@code baseSequence}, states that {@code addedDecisions} is the whole value. */
     public static final long NO_BASE = 0;
+
+    public RegisterChange(
+            RegisterVersion version, long baseSequence, List<Decision> addedDecisions, List<Long> removedIds) {
+        this(version, baseSequence, addedDecisions, removedIds, Map.of());
+    }
 
     public static RegisterChange createWhole(RegisterVersion version, List<Decision> decisions) {
         return new RegisterChange(version, NO_BASE, decisions, List.of());
@@ -24,5 +36,12 @@ public record RegisterChange(
     /** Returns a change that only promises {@code ballot}. */
     public static RegisterChange createPromise(Ballot ballot) {
         return createEmpty(new RegisterVersion(ballot, 1));
+    }
+
+    /** Returns this change, which also raises the decisions with {@code decisionIds} to {@code status}. */
+    public RegisterChange withStatus(List<Long> decisionIds, Decision.Status status) {
+        var statuses = new LinkedHashMap<>(statusesById);
+        decisionIds.forEach(id -> statuses.put(id, status));
+        return new RegisterChange(version, baseSequence, addedDecisions, removedIds, statuses);
     }
 }

@@ -26,18 +26,6 @@ public final class RebootFlag {
     /** Returns the status of {@code replica}, with the flag if it applies. */
     static ReplicaStatus createStatus(LocalNode node, Replica replica) {
         ReplicaStatus status = replica.getStatus();
-        return appliesTo(node, replica)
-                ? new ReplicaStatus(
-                        status.shardId(),
-                        status.rangeEpoch(),
-                        status.phase(),
-                        status.loss(),
-                        status.hasAllRows(),
-                        status.checkpointedPosition(),
-                        status.streams(),
-                        status.purgeHorizon(),
-                        status.fences(),
-                        status.extensions().withValue(TAG, 1))
-                : status;
+        return appliesTo(node, replica) ? status.withExtension(TAG, 1) : status;
     }
 }

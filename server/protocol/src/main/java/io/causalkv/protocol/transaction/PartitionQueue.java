@@ -191,7 +191,7 @@ final class PartitionQueue {
     private void handleChosen(
             Leadership leadership, Cycle cycle, @Nullable Decision decision, List<WriteReport> reports) {
         UnseenWrites unseen = cycle.findUnseenWrites(reports);
-        if (!unseen.isEmpty()) {
+        if (!unseen.isEmpty() || (decision != null && !leadership.isValidated(decision))) {
             if (decision != null) {
                 // Until this round ends, the next leader may still publish the decision.
                 leadership.propose(null, decision, ReadSet.EMPTY, _ -> addOpenDecisions(cycle, -1));

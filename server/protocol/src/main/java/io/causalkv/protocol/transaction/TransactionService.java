@@ -7,7 +7,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.consensus.ConsensusService;
 import io.causalkv.protocol.consensus.Leadership;
 import io.causalkv.protocol.consensus.TransactionHandler;
-import io.causalkv.protocol.message.ReadSet;
+import io.causalkv.protocol.message.VoteRequest;
 import io.causalkv.protocol.message.WriteReport;
 import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.node.LocalNode;
@@ -188,8 +188,8 @@ public final class TransactionService implements TransactionHandler {
     }
 
     @Override
-    public WriteReport reportWrites(Replica replica, ReadSet reads) {
-        return UnseenWrites.createReport(replica, reads);
+    public WriteReport reportWrites(Replica replica, VoteRequest request) {
+        return UnseenWrites.createReport(replica, request.reads());
     }
 
     TransactionEnvironment getEnvironment() {

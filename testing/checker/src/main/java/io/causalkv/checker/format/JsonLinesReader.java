@@ -6,6 +6,7 @@ import io.causalkv.checker.history.History;
 import io.causalkv.checker.history.Outcome;
 import io.causalkv.checker.history.Recorder;
 import io.causalkv.checker.history.RowType;
+import io.causalkv.checker.history.RowVersions;
 import io.causalkv.checker.history.TransactionLog;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.BufferedReader;
@@ -16,10 +17,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -56,7 +55,7 @@ public final class JsonLinesReader {
     // A history with transactions is recorded at its end, when the order of each key's versions is known.
     private final List<DataOperation> operations = new ArrayList<>();
     private final List<Access> items = new ArrayList<>();
-    private final List<Consumer<IntPredicate>> deferredRecords = new ArrayList<>();
+    private final List<Consumer<RowVersions>> deferredRecords = new ArrayList<>();
 
     private record Version(long timestamp, long id, long revision) {
         static final Version UNKNOWN = new Version(0, 0, 0);
@@ -131,7 +130,7 @@ public final class JsonLinesReader {
                 if (formatVersion == TRANSACTION_FORMAT_VERSION) {
                     operations.add(operation);
                 }
-                submitRecord(keyFilter -> operation.recordRows(recorder, keyFilter));
+                submitRecord(versions -> operation.recordRows(recorder, versions));
             }
         }
         line.checkAllTaken();
@@ -151,25 +150,23 @@ public final class JsonLinesReader {
         formatVersion = version;
     }
 
-    /** {@code action} records a line, without the keys that its argument rejects. */
-    private void submitRecord(Consumer<IntPredicate> action) {
+    /** {@code action} records a line. */
+    private void submitRecord(Consumer<RowVersions> action) {
         if (formatVersion == TRANSACTION_FORMAT_VERSION) {
             deferredRecords.add(action);
         } else {
-            action.accept(_ -> true);
+            action.accept(RowVersions.EMPTY);
         }
     }
 
     private void recordDeferredLines() {
         var log = new TransactionLog(operations, items);
         history.setTransactionLog(log);
-        Set<Integer> excludedKeys = log.findKeysOutOfTimeOrder();
-        IntPredicate keyFilter = key -> !excludedKeys.contains(key);
-        deferredRecords.forEach(action -> action.accept(keyFilter));
+        deferredRecords.forEach(action -> action.accept(log.getRowVersions()));
         for (Access write : log.getInferredWrites()) {
             int session = sessions.assignNumber("(indeterminate transaction " + sessions.names.size() + ")");
             new DataOperation(false, session, 0, 0, 0, Outcome.INDETERMINATE, null, List.of(), List.of(write))
-                    .recordRows(recorder, keyFilter);
+                    .recordRows(recorder, log.getRowVersions());
         }
     }
 
@@ -224,9 +221,7 @@ public final class JsonLinesReader {
 
     private void readPreload(LineFields line) {
         Access item = takeAccess(RowType.PRELOAD, line, takeVersion(line));
-        submitItem(
-                item,
-                () -> recorder.recordPreload(item.key(), item.getWriteTime(), item.versionId(), item.valueHash()));
+        submitItem(item, row -> recorder.recordPreload(row.key(), row.timestamp(), row.versionId(), row.valueHash()));
     }
 
     private void readReplicaItem(LineFields line) {
@@ -237,21 +232,17 @@ public final class JsonLinesReader {
         submitItem(
                 item,
                 hasValue
-                        ? () -> recorder.recordReplicaValue(
-                                node, replicaCount, item.key(), item.getWriteTime(), item.versionId(), item.valueHash())
-                        : () -> recorder.recordReplicaTombstone(
-                                node, replicaCount, item.key(), item.getWriteTime(), item.versionId()));
+                        ? row -> recorder.recordReplicaValue(
+                                node, replicaCount, row.key(), row.timestamp(), row.versionId(), row.valueHash())
+                        : row -> recorder.recordReplicaTombstone(
+                                node, replicaCount, row.key(), row.timestamp(), row.versionId()));
     }
 
-    private void submitItem(Access item, Runnable action) {
+    private void submitItem(Access item, Consumer<Access> action) {
         if (formatVersion == TRANSACTION_FORMAT_VERSION) {
             items.add(item);
         }
-        submitRecord(keyFilter -> {
-            if (keyFilter.test(item.key())) {
-                action.run();
-            }
-        });
+        submitRecord(versions -> action.accept(versions.toRowAccess(item)));
     }
 
     private static List<Access> takeAccesses(LineFields line, String field, Function<LineFields, Access> parser) {

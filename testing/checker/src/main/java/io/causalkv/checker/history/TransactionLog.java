@@ -2,11 +2,9 @@ package io.causalkv.checker.history;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +17,7 @@ public final class TransactionLog {
     public record Write(Access access, @Nullable DataOperation writer) {}
 
     private final List<DataOperation> operations;
+    private final RowVersions rowVersions;
     private final Map<Integer, NavigableMap<Access, Write>> writesByKey = new HashMap<>();
     private final Map<Integer, List<Write>> indeterminateWritesByKey = new HashMap<>();
     private final List<Access> inferredWrites = new ArrayList<>();
@@ -26,6 +25,9 @@ public final class TransactionLog {
     /** {@code items} are the preloads and the replicas' items. */
     public TransactionLog(List<DataOperation> operations, List<Access> items) {
         this.operations = operations;
+        rowVersions = new RowVersions(Stream.concat(
+                items.stream(),
+                operations.stream().flatMap(each -> Stream.concat(each.reads().stream(), each.writes().stream()))));
         var possibleWritesByKey = new HashMap<Integer, NavigableMap<Access, Write>>();
         var unknownCountsByKey = new HashMap<Integer, Integer>();
         for (DataOperation operation : operations) {
@@ -79,21 +81,8 @@ public final class TransactionLog {
         return inferredWrites;
     }
 
-    /** Returns the keys on which a plain write supersedes a result with a later time, as a concurrent one may. */
-    public Set<Integer> findKeysOutOfTimeOrder() {
-        var keys = new HashSet<Integer>();
-        writesByKey.forEach((key, writes) -> {
-            for (Access write : writes.keySet()) {
-                Access next = writes.higherKey(write);
-                if (write.revision() != 0
-                        && next != null
-                        && next.revision() == 0
-                        && next.timestamp() <= write.revision()) {
-                    keys.add(key);
-                }
-            }
-        });
-        return keys;
+    public RowVersions getRowVersions() {
+        return rowVersions;
     }
 
     private void inferWrite(Access observed) {

@@ -67,7 +67,7 @@ final class KeyHistory {
         Floor floor = seen == null
                 ? transactionFloor
                 : transactionFloor.uniteWith(new Floor(seen.getVersion(), reader.dependencies.isAbsent(keyIndex)));
-        reader.replayFloorsByKey.put(key, floor);
+
         for (WriteRecord write : ledger.getWrites(key)) {
             if (write.outcome == WriteRecord.Outcome.ACKNOWLEDGED) {
                 floor = floor.uniteWith(new Floor(write.getVersion(), write.isDelete()));

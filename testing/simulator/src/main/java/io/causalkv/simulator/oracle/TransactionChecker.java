@@ -79,7 +79,7 @@ public final class TransactionChecker {
     void handleOutcome(TransactionRecord record, TransactionOutcome outcome, CausalPast past) {
         record.outcome = outcome.isApplied() ? WriteRecord.Outcome.ACKNOWLEDGED : WriteRecord.Outcome.REJECTED;
         checkNotRejected(record);
-        Map<Key, KeyHistory.Floor> floors = outcome.isReplayed() ? record.replayFloorsByKey : record.floorsByKey;
+        Map<Key, KeyHistory.Floor> floors = record.floorsByKey;
         if (outcome.falseConditionIndex() != TransactionOutcome.NO_FALSE_CONDITION) {
             Condition condition = record.transaction.conditions().get(outcome.falseConditionIndex());
             KeyHistory history = getHistory(condition.key());
@@ -128,9 +128,21 @@ public final class TransactionChecker {
                 }
                 dependencies.uniteWith(writer.dependencies);
             }
+            if (writer != null) {
+                checkPublishedVersion(writer, item);
+            }
             recordValue(item);
         }
         return dependencies;
+    }
+
+    /** This covers the transactions that a change of the leader has left without a reply. */
+    private static void checkPublishedVersion(TransactionRecord writer, WriteItem item) {
+        KeyHistory.Floor floor = Objects.requireNonNull(writer.floorsByKey.get(item.key()));
+        if (!item.version().isNewerThan(floor.version())) {
+            throw createViolation(
+                    "%s wrote %s at %s; expected a version above %s", writer, item.key(), item.version(), floor);
+        }
     }
 
     private void checkRead(

@@ -18,9 +18,6 @@ final class TransactionRecord {
     /** What the transaction must see of each key: all that was acknowledged before it began. */
     final Map<Key, KeyHistory.Floor> floorsByKey = new HashMap<>();
 
-    /** As {@link #floorsByKey}, without the plain writes that only other sessions know. It applies after a change of the leader. */
-    final Map<Key, KeyHistory.Floor> replayFloorsByKey = new HashMap<>();
-
     /** REJECTED also stands for a false condition or a failed step. */
     WriteRecord.Outcome outcome = WriteRecord.Outcome.PENDING;
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.EngineConfig;
+import io.causalkv.client.model.Mutation;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
@@ -25,7 +26,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Users that run transactions on a few of the workload's partitions, and plain writes and reads of the same keys. */
+/** Users that run transactions on a few of the workload's partitions, and plain writes, atomic batches and reads of the same keys. */
 public final class TransactionUsers {
     private static final int USER_COUNT = 10;
     private static final int MAX_PARTITION_COUNT = 4;
@@ -43,6 +44,9 @@ public final class TransactionUsers {
     private final List<Key> sharedKeys;
 
     private final List<SimulatedClient> clients;
+    /** Their writes time out in flight, and so arrive after the session's next operation has begun. */
+    private final List<SimulatedClient> shortTimeoutClients;
+
     private final int[] receiptCounts = new int[MAX_PARTITION_COUNT];
     private final long counterMinimum;
     private int sessionCount;
@@ -63,6 +67,10 @@ public final class TransactionUsers {
         EngineConfig config = EngineConfig.DEFAULT.withTimeoutMicros(TIMEOUT_MICROS);
         clients = cluster.getMap().getSites().stream()
                 .map(site -> new SimulatedClient(cluster, site, config))
+                .toList();
+        shortTimeoutClients = cluster.getMap().getSites().stream()
+                .map(site -> new SimulatedClient(
+                        cluster, site, config.withTimeoutMicros(random.drawBetween(MILLISECOND, MAX_THINK_MICROS))))
                 .toList();
         for (; activeUserCount < USER_COUNT; activeUserCount++) {
             scheduleOperation(createSession());
@@ -132,7 +140,7 @@ public final class TransactionUsers {
         if (random.drawChance(0.3)) {
             steps.addFirst(decrement);
         }
-        switch (random.nextInt(14)) {
+        switch (random.nextInt(17)) {
             case 0, 1, 2 -> runTransaction(session, partitionIndex, List.of(), List.of(decrement), onDone);
             case 3, 4 -> runTransaction(session, partitionIndex, List.of(), steps, onDone);
             case 5 -> runTransaction(session, partitionIndex, List.of(new Condition.Absent(key)), steps, onDone);
@@ -154,6 +162,14 @@ public final class TransactionUsers {
                 startPlainWrite(
                         session, key, () -> runTransaction(createSession(), partitionIndex, List.of(), steps, onDone));
             case 11 -> startPlainWrite(session, random.drawElement(workloadKeys), onDone);
+            case 12, 13 -> writeBatch(session, keys, onDone);
+            case 14 -> {
+                session.moveToClient(random.drawElement(shortTimeoutClients));
+                startPlainWrite(session, key, () -> {
+                    session.moveToClient(random.drawElement(clients));
+                    runTransaction(session, partitionIndex, List.of(), steps, onDone);
+                });
+            }
             default ->
                 session.getValues(
                         List.of(key, keys.getLast(), counter), Callback.of(_ -> onDone.run(), _ -> onDone.run()));
@@ -166,6 +182,14 @@ public final class TransactionUsers {
         } else {
             session.putValue(key, 0, drawExpiration(0.2), Callback.of(_ -> onDone.run(), _ -> onDone.run()));
         }
+    }
+
+    private void writeBatch(CheckedSession session, List<Key> keys, Runnable onDone) {
+        session.writeAtomically(
+                keys.stream()
+                        .map(key -> new Mutation(key, new byte[0], drawExpiration(0.1)))
+                        .toList(),
+                Callback.of(_ -> onDone.run(), _ -> onDone.run()));
     }
 
     private void runTransaction(

@@ -130,7 +130,7 @@ class ConsensusTest {
     void answersNoReadAfterAnUnnoticedChangeOfTheLeader() {
         cluster.runTransaction(0, INCREMENT);
         cluster.runFor(SECOND);
-        cluster.dropMessages(800 * MILLISECOND, 0, PeerMessage.Append.class);
+        cluster.dropMessages(800 * MILLISECOND, 0, PeerMessage.Append.class, PeerMessage.Status.class);
         isDropped = sent -> sent.receiverId == 0 && !(sent.message instanceof ConsensusMessage.Vote);
         startElection(1);
         cluster.runFor(100 * MILLISECOND);

@@ -27,6 +27,7 @@ import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.TransactionCluster;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,10 +73,14 @@ class ResultVersionTest {
     @Test
     void keepsAConcurrentDeleteUntilALateResultHasSettled() {
         cluster.sendWrite(0, cluster.createWrite(KEY, "5"));
-        for (int nodeId = 0; nodeId < 3; nodeId++) {
+        cluster.runFor(100 * MILLISECOND);
+        cluster.dropMessages(PURGE_MICROS, 0, PeerMessage.Consensus.class);
+        CompletableFuture<Reply> reply = cluster.startTransaction(0, INCREMENT);
+        cluster.runFor(100 * MILLISECOND);
+        for (int nodeId = 1; nodeId < 3; nodeId++) {
             cluster.dropMessages(PURGE_MICROS, nodeId, PeerMessage.Consensus.class);
         }
-        assertRefusal(cluster.sendTransaction(0, INCREMENT), ErrorCode.WRITE_ABORTED);
+        assertRefusal(cluster.awaitReply(reply), ErrorCode.WRITE_ABORTED);
         cluster.sendWrite(1, cluster.createWrite(KEY, null));
 
         cluster.runUntil(() -> !cluster.listResults(1).isEmpty(), 2 * PURGE_MICROS);

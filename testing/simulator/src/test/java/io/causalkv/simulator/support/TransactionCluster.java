@@ -16,11 +16,13 @@ import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.Entry;
 import io.causalkv.protocol.model.HeldEntry;
 import io.causalkv.protocol.transaction.TransactionCounter;
 import io.causalkv.simulator.host.ClusterObserver;
 import io.causalkv.simulator.host.HostProfile;
+import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.runtime.Environment;
@@ -44,6 +46,11 @@ public final class TransactionCluster {
     public static final ProtocolConfig SHORT_AGE_CONFIG = ScriptedCluster.createConfig(SECOND, 1 << 16, 4);
 
     public static final long PURGE_MICROS = 30 * SECOND;
+
+    /** Selects peer messages. */
+    public interface DropFilter {
+        boolean isDropped(int senderId, int receiverId, PeerMessage message);
+    }
 
     public final SimulatedCluster nodes;
     private final Environment environment = new Environment(1, Trace.NONE);
@@ -111,6 +118,19 @@ public final class TransactionCluster {
                     durationMicros,
                     receiverId);
         }
+    }
+
+    /** Drops the peer messages that {@code filter} selects, also on a route through other nodes. */
+    public void setDropFilter(DropFilter filter) {
+        nodes.setFilter(new MessageFilter() {
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                boolean isDropped = message instanceof PeerMessage.RouteEnvelope envelope
+                        ? filter.isDropped(envelope.sourceId(), envelope.destinationId(), envelope.content())
+                        : filter.isDropped(senderId, receiverId, message);
+                return isDropped ? null : message;
+            }
+        });
     }
 
     public CompletableFuture<Reply> startRequest(int nodeId, Request request) {
