@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Checks that a transaction is served while at most one member of its shard is down. */
 public final class TransactionRefusals implements ClusterObserver, OperationListener {
     /** No election ends, or a leader gives up a round and refuses the requests that wait behind it. */
-    private static final Set<ErrorCode> MISSING_QUORUM_CODES = Set.of(ErrorCode.NOT_ENOUGH_REPLICAS, ErrorCode.WRITE_ABORTED, ErrorCode.RECOVERING);
+    private static final Set<ErrorCode> MISSING_QUORUM_CODES =
+            Set.of(ErrorCode.NOT_ENOUGH_REPLICAS, ErrorCode.WRITE_ABORTED, ErrorCode.RECOVERING);
 
     private final SimulatedCluster cluster;
     private final FaultHistory faults;
@@ -98,7 +99,8 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
             return "lowered_limits";
         }
         // A member that may have forgotten its votes is down until all others have answered it.
-        return !downNodes.isEmpty() && MISSING_QUORUM_CODES.contains(failure.code())
+        return !downNodes.isEmpty()
+                        && MISSING_QUORUM_CODES.contains(failure.code())
                         && classifier.getHealthyReplicas(key).stream()
                                 .anyMatch(node -> faults.hasRebootedDuringOutage(node, downNodes.getFirst())
                                         || ((node.getRebootCount() > 0 || nodesWithReplacedDisk.contains(node))
