@@ -1,3 +1,4 @@
+import type { ConnectionOptions as TlsOptions } from "node:tls";
 import { createClient, type RedisArgument, type RedisClientOptions, type TypeMapping } from "redis";
 import { CausalKvError, convertError } from "./errors.js";
 
@@ -6,6 +7,21 @@ const HANDSHAKE_TIMEOUT_MILLISECONDS = 3000;
 /** Options of node-redis, such as the certificate authority in `socket`. */
 export type ConnectionOptions = Pick<RedisClientOptions, "socket" | "username" | "password" | "name">;
 
+/** Throws if a password would be sent without TLS, or if an option would disable a check of the certificate. */
+export function checkConnectionOptions(url: string, { socket, username, password, ...others }: ConnectionOptions): void {
+  if (!URL.canParse(url) || !/^rediss?:$/.test(new URL(url).protocol)) {
+    throw new TypeError("each URL must have the form redis[s]://[user:password@]host:port");
+  }
+  const parsed = new URL(url);
+  if (parsed.protocol === "redis:" && (parsed.username || parsed.password || username || password || "credentialsProvider" in others)) {
+    throw new TypeError("the user and password would be sent in cleartext; enable TLS with a rediss:// URL and socket.ca");
+  }
+  const { rejectUnauthorized = true, checkServerIdentity } = (socket ?? {}) as TlsOptions;
+  if (!rejectUnauthorized || checkServerIdentity) {
+    throw new TypeError("socket.rejectUnauthorized and socket.checkServerIdentity cannot replace the checks of a node's certificate");
+  }
+}
+
 /** One connection, which never reconnects, so node-redis never repeats a command. Its methods reject with a CausalKvError. */
 export class Connection {
   pendingCount = 0;
@@ -13,7 +29,8 @@ export class Connection {
   readonly #client;
 
   constructor(url: string, options: ConnectionOptions) {
-    const socket = { ...options.socket, reconnectStrategy: false as const };
+    // The default of rejectUnauthorized depends on the environment.
+    const socket = { ...options.socket, rejectUnauthorized: true, reconnectStrategy: false as const };
     this.#client = createClient({ ...options, url, socket, RESP: 2, disableClientInfo: true, disableOfflineQueue: true });
     // Pending commands report the error.
     this.#client.on("error", () => this.close());

@@ -1,4 +1,4 @@
-import { Connection, type ConnectionOptions } from "./connection.js";
+import { Connection, type ConnectionOptions, checkConnectionOptions } from "./connection.js";
 import { CausalKvError } from "./errors.js";
 
 /** The longest round trip of a usable node, and therefore the largest error of its time. */
@@ -25,9 +25,7 @@ export class Node {
   #sampleMicros = 0;
 
   constructor(url: string, options: ConnectionOptions) {
-    if (!URL.canParse(url) || !/^rediss?:$/.test(new URL(url).protocol)) {
-      throw new TypeError("each URL must have the form redis[s]://[user:password@]host:port");
-    }
+    checkConnectionOptions(url, options);
     this.#createConnection = () => new Connection(url, options);
   }
 

@@ -12,6 +12,7 @@ from typing import Any
 import redis
 
 from .errors import CausalKvError, convert_error
+from .pool import create_pool
 
 LATE_REPLY_SECONDS = 0.25
 """A node whose reply takes this long is probed."""
@@ -22,6 +23,9 @@ PROBE_SECONDS = 0.5
 SOCKET_TIMEOUT_SECONDS = 2.0
 _MAX_PROBE_SECONDS = 5 * SOCKET_TIMEOUT_SECONDS
 _MIN_MICROS_PER_SECOND = 999_000
+
+_BORROW_ARGUMENTS = ("SESSION",) if redis.VERSION < (5, 3) else ()
+"""ConnectionPool.get_connection requires a command's name before redis-py 5.3, and warns of one since."""
 
 
 @dataclass
@@ -35,9 +39,9 @@ class Node:
 
     def __init__(self, url: str, options: dict[str, Any]) -> None:
         options = {"socket_timeout": SOCKET_TIMEOUT_SECONDS, "socket_connect_timeout": SOCKET_TIMEOUT_SECONDS, **options}
-        self.pool = redis.ConnectionPool.from_url(url, **options)
+        self.pool = create_pool(url, options)
         # A probe must not wait for a handshake because commands occupy all connections.
-        self._probe_pool = redis.ConnectionPool.from_url(url, **options)
+        self._probe_pool = create_pool(url, options)
         self.last_probe_error = "no reply"
         self._probe: Probe | None = None
         self._sample = (-math.inf, 0)
@@ -95,7 +99,7 @@ class Node:
 @contextlib.contextmanager
 def _borrow_connection(pool: redis.ConnectionPool) -> Iterator[Any]:
     try:
-        connection = pool.get_connection("SESSION")
+        connection = pool.get_connection(*_BORROW_ARGUMENTS)
         try:
             yield connection
         except BaseException:
