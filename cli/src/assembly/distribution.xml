@@ -14,10 +14,17 @@
         <include>bin/aot-cache.sh</include>
         <include>bin/find-jdk.sh</include>
         <include>bin/*.options</include>
+        <include>client/node/package.json</include>
+        <include>client/node/src/*.ts</include>
+        <include>client/node/tsconfig.json</include>
+        <include>client/python/pyproject.toml</include>
+        <include>client/python/src/causalkv/*.py</include>
+        <include>client/python/src/causalkv/py.typed</include>
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/**</include>
         <include>packaging/**</include>
+        <include>server/resp/src/test/resources/redis-exchanges.txt</include>
         <include>workloads/**</include>
       </includes>
     </fileSet>

@@ -2,7 +2,14 @@ import { createHash } from "node:crypto";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import onHeaders from "on-headers";
 import type { Client } from "./client.js";
+import { deferCommit } from "./response.js";
 import type { Session } from "./session.js";
+
+/** Each parallel response leaves a cookie, and a web server refuses a request whose cookies exceed its limit. */
+const SHORT_TOKEN_LENGTH = 230;
+
+/** RFC 6265 requires no browser to store a larger cookie. It is also the limit for all cookies of one response. */
+const MAX_COOKIE_BYTES = 4096;
 
 declare global {
   namespace Express {
@@ -23,7 +30,7 @@ export interface CookieOptions {
 
 /**
  * Returns Express middleware that puts the request's session into `request.causalkv`. The cookies cover the commands that have settled
- * when the response's headers are sent.
+ * at the first `write`, `end` or `flushHeaders` of the response.
  *
  * With a single cookie, the response that arrives last would overwrite the tokens of parallel requests. Each token therefore has a cookie
  * of its own. A request merges all that it brings, and its response expires only those.
@@ -43,24 +50,47 @@ export function createSessionMiddleware(
   }
   const cookiePattern = new RegExp(`(?:^|;) *(${cookieName}\\.[\\w-]+)="?([\\w-]+)"?(?= *(?:;|$))`, "g");
 
-  function createHeaders(received: { name: string; token: string }[], exportedToken: string): string[] {
-    const tokens = exportedToken.split(".").filter(Boolean);
-    const cookies = new Map(received.filter(({ token }) => !tokens.includes(token)).map(({ name }) => [name, "; Max-Age=0"]));
-    for (const token of tokens.filter((token) => !received.some((cookie) => cookie.token === token))) {
-      // Parallel responses with equal tokens share one cookie.
-      cookies.set(`${cookieName}.${createHash("sha256").update(token).digest("hex").slice(0, 16)}`, `${token}; Max-Age=${maxAgeSeconds}`);
+  /** Parallel responses with equal tokens share one cookie. */
+  function createCookies(exportedToken: string): Map<string, string> {
+    const cookies = new Map<string, string>();
+    for (const token of exportedToken.split(".").filter(Boolean)) {
+      const name = `${cookieName}.${createHash("sha256").update(token).digest("hex").slice(0, 16)}`;
+      cookies.set(name, `${name}=${token}; Max-Age=${maxAgeSeconds}; ${cookieAttributes}`);
     }
-    return [...cookies].map(([name, value]) => `${name}=${value}; ${cookieAttributes}`);
+    return cookies;
   }
 
   return (request, response, next) => {
     const received = [...(request.headers.cookie ?? "").matchAll(cookiePattern)].map(([, name = "", token = ""]) => ({ name, token }));
     const session = client.openSession(received.map(({ token }) => token).join("."), { discardInvalidTokens: true });
+    const receivedToken = session.exportToken();
     Object.assign(request, { causalkv: session });
+    let headers: string[] = [];
     onHeaders(response, () => {
-      for (const header of createHeaders(received, session.exportToken())) {
+      for (const header of headers) {
         response.appendHeader("Set-Cookie", header);
       }
+    });
+    deferCommit(response, {
+      prepareCommit() {
+        const token = session.exportToken();
+        return token !== receivedToken && token.length > SHORT_TOKEN_LENGTH ? session.compactToken() : undefined;
+      },
+      beginCommit() {
+        headers = [];
+        if (session.exportToken() === receivedToken) {
+          return undefined;
+        }
+        // A received token is set again, since a parallel response may expire it.
+        const cookies = createCookies(session.exportToken());
+        const byteCount = [...cookies.values()].join("").length;
+        if (byteCount > MAX_COOKIE_BYTES) {
+          return `the session's cookies have ${byteCount} bytes; the limit is ${MAX_COOKIE_BYTES}`;
+        }
+        const expired = received.filter(({ name }) => !cookies.has(name)).map(({ name }) => `${name}=; Max-Age=0; ${cookieAttributes}`);
+        headers = [...cookies.values(), ...expired];
+        return undefined;
+      },
     });
     next();
   };

@@ -43,8 +43,8 @@ export class Router {
     let failedNode: Node | undefined;
     let timeMicros = 0;
     let attemptTime = 0;
+    const failedAttemptTokens: string[] = [];
     for (let backoff = 5; ; backoff = Math.min(2 * backoff, MAX_BACKOFF_MILLISECONDS)) {
-      let newTokens = tokens;
       let node: Node | undefined;
       let failure: CausalKvError;
       try {
@@ -55,11 +55,11 @@ export class Router {
         }
         const call = ["SESSION", "RUN", "AT", String(timeMicros), ...(mayHaveRun ? ["REPEATED"] : []), ...callArguments];
         const [token, replies] = (await this.#sendCall(node, call, deadline, typeMapping)) as [RedisArgument, unknown[]];
-        newTokens = [String(token)];
         const reply = replies.at(-1);
         if (!(reply instanceof ErrorReply)) {
-          return { tokens: newTokens, reply };
+          return { tokens: [String(token)], reply };
         }
+        failedAttemptTokens.push(String(token));
         failure = convertError(reply);
       } catch (error) {
         failure = convertError(error);
@@ -74,6 +74,7 @@ export class Router {
       }
       if (isFinal) {
         await sleep(mayHaveRun ? Math.max(0, attemptTime + INDETERMINATE_MILLISECONDS - performance.now()) : 0);
+        const newTokens = failedAttemptTokens.length > 0 ? failedAttemptTokens : tokens;
         return { tokens: newTokens, reply: new CausalKvError(failure.code, failure.detail, failure.isRetryable, mayHaveRun) };
       }
       await sleep(((1 + Math.random()) / 2) * backoff);

@@ -4,6 +4,7 @@ import { CausalKvError } from "./errors.js";
 import type { Command, Router } from "./router.js";
 
 const MAX_TOKEN_COUNT = 256;
+const MAX_COMPACTION_ROUND_COUNT = 8;
 const INVALID_TOKEN_CODES = new Set(["TOKEN_INVALID", "TOKEN_FROM_FUTURE", "FOREIGN_CLUSTER", "UNSUPPORTED_VERSION"]);
 
 /** The causal past of one user. A command is ordered after those that settled before it began. */
@@ -35,6 +36,23 @@ export class Session {
   /** Starts a new session, as the error DATA_LOST requires after an operator has accepted the loss. */
   discardToken(): void {
     this.#tokens.clear();
+  }
+
+  /**
+   * Merges the tokens into a short one, which can take 3 s. A node of release 0.4.0 refuses the command, and only merges them.
+   *
+   * @internal
+   */
+  async compactToken(): Promise<void> {
+    // Commands that settle during one round add tokens.
+    for (let roundCount = 0; roundCount < MAX_COMPACTION_ROUND_COUNT; roundCount++) {
+      const tokens = this.#listFirstTokens();
+      const outcome = await this.#router.runCommands(tokens, [["SESSION", "COMPACT"]]);
+      this.#replaceTokens(tokens, outcome.tokens);
+      if (this.#tokens.size <= 1 || outcome.tokens === tokens) {
+        return;
+      }
+    }
   }
 
   async #runCommands(commands: Command[], typeMapping?: TypeMapping): Promise<unknown> {

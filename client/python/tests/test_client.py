@@ -85,6 +85,15 @@ class ClientTest(unittest.TestCase):
             self.session.get("tests@unknown/1")
         self.assertEqual((raised.exception.code, raised.exception.is_retryable), ("UNKNOWN_HOME", False))
 
+    def test_keeps_token_of_write_whose_reply_cannot_be_decoded(self):
+        self.session.set(self.key, b"\xff")
+        token = self.session.export_token()
+
+        self.assertRaises(UnicodeDecodeError, self.session.getset, self.key, "text")
+
+        self.assertNotEqual(self.session.export_token(), token)
+        self.assertEqual(self.session.get(self.key), "text")
+
     def test_delayed_write_loses_to_later_write(self):
         self.session.set(self.key, "hold")
         self.assertEqual(self.session.get(self.key), "hold")

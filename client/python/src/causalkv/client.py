@@ -29,13 +29,14 @@ class Client:
         local_nodes = [Node(url, connection_options) for url in urls]
         self._router = Router(local_nodes, [Node(url, connection_options) for url in fallback_urls], timeout)
         self._template: "redis.Redis[Any]" = redis.Redis(connection_pool=local_nodes[0].pool)
+        self._encoder = local_nodes[0].encoder
 
     def open_session(self, token: str = "", discard_invalid_tokens: bool = False) -> Session:
         """Returns a new session, or continues that of token. It sends nothing.
 
         :param discard_invalid_tokens: continue without a corrupt or foreign token, in place of failing each command
         """
-        return Session(self._router, self._template, token, discard_invalid_tokens)
+        return Session(self._router, self._template, self._encoder, token, discard_invalid_tokens)
 
     def close(self) -> None:
         """Closes the idle connections."""

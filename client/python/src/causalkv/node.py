@@ -40,6 +40,9 @@ class Node:
     def __init__(self, url: str, options: dict[str, Any]) -> None:
         options = {"socket_timeout": SOCKET_TIMEOUT_SECONDS, "socket_connect_timeout": SOCKET_TIMEOUT_SECONDS, **options}
         self.pool = create_pool(url, options)
+        # The session decodes replies, because an error of the connection's decoder would lose the token in the same reply.
+        self.encoder = self.pool.get_encoder()
+        self.pool.connection_kwargs["decode_responses"] = False
         # A probe must not wait for a handshake because commands occupy all connections.
         self._probe_pool = create_pool(url, options)
         self.last_probe_error = "no reply"

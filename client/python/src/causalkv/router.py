@@ -43,8 +43,9 @@ class Router:
         may_have_run = False
         failed_node = None
         time_micros, attempt_time = 0, 0.0
+        failed_attempt_tokens: list[str] = []
         while True:
-            new_tokens, node = list(tokens), None
+            node = None
             try:
                 node = self._get_node(deadline)
                 if not may_have_run:
@@ -53,9 +54,9 @@ class Router:
                     ["SESSION", "RUN", "AT", time_micros, *(["REPEATED"] if may_have_run else []), *arguments],
                     functools.partial(self._check_late_reply, node, deadline),
                 )
-                new_tokens = [token.decode() if isinstance(token, bytes) else token]
                 if not isinstance(replies[-1], redis.RedisError):
-                    return new_tokens, replies[-1]
+                    return [token.decode()], replies[-1]
+                failed_attempt_tokens.append(token.decode())
                 failure = convert_error(replies[-1])
             except CausalKvError as error:
                 failure = error
@@ -72,7 +73,7 @@ class Router:
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
         if may_have_run:
             time.sleep(max(0.0, attempt_time + _INDETERMINATE_SECONDS - time.monotonic()))
-        return new_tokens, CausalKvError(failure.code, failure.detail, failure.is_retryable, may_have_run)
+        return failed_attempt_tokens or list(tokens), CausalKvError(failure.code, failure.detail, failure.is_retryable, may_have_run)
 
     def _get_node(self, deadline: float) -> Node:
         node = self._bound_node

@@ -11,6 +11,7 @@ from .errors import CausalKvError, convert_error
 from .router import Command, Router
 
 _MAX_TOKEN_COUNT = 256
+_MAX_COMPACTION_ROUND_COUNT = 8
 _INVALID_TOKEN_CODES = {"TOKEN_INVALID", "TOKEN_FROM_FUTURE", "FOREIGN_CLUSTER", "UNSUPPORTED_VERSION"}
 
 if TYPE_CHECKING:
@@ -23,9 +24,12 @@ else:
 class Session(_Commands):
     """The causal past of one user. Thread-safe: a command is ordered after those that returned before it began."""
 
-    def __init__(self, router: Router, template: "redis.Redis[Any]", token: str, discards_invalid_tokens: bool) -> None:
+    def __init__(
+        self, router: Router, template: "redis.Redis[Any]", encoder: redis.connection.Encoder, token: str, discards_invalid_tokens: bool
+    ) -> None:
         self._router = router
         self._template = template
+        self._encoder = encoder
         self._discards_invalid_tokens = discards_invalid_tokens
         self._lock = threading.Lock()
         self._tokens: list[str] = []
@@ -59,7 +63,25 @@ class Session(_Commands):
             return convert_error(reply)
         callback: Any = self._template.response_callbacks.get(command[0])
         options.pop("keys", None)
+        reply = self._decode_reply(reply)
         return reply if callback is None else callback(reply, **options)
+
+    def _decode_reply(self, reply: Any) -> Any:
+        if isinstance(reply, dict):
+            return {self._decode_reply(key): self._decode_reply(value) for key, value in reply.items()}
+        if isinstance(reply, (list, set)):
+            return type(reply)(map(self._decode_reply, reply))
+        return self._encoder.decode(reply)
+
+    def _compact_token(self) -> None:
+        """Merges the tokens into a short one, which can take 3 s. A node of release 0.4.0 refuses the command, and only merges them."""
+        # Commands that end during one round add tokens.
+        for _ in range(_MAX_COMPACTION_ROUND_COUNT):
+            tokens = self._tokens[:_MAX_TOKEN_COUNT]
+            new_tokens = self._router.run_commands(tokens, [["SESSION", "COMPACT"]])[0]
+            self._replace_tokens(tokens, new_tokens)
+            if len(self._tokens) <= 1 or new_tokens == tokens:
+                return
 
     def _run_commands(self, commands: Sequence[Command]) -> Any:
         with self._lock:

@@ -7,7 +7,9 @@ import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,10 +55,7 @@ final class BatchCommand extends SessionCommand {
         Expiration expiration = PutCommand.parseExpiration(timeToLiveSeconds);
         var mutations = new ArrayList<Mutation>();
         for (String put : puts) {
-            String[] fields = put.split("=", 2);
-            if (fields.length < 2) {
-                throw new IllegalArgumentException("--put " + put + " is not of the form SORT=VALUE");
-            }
+            String[] fields = splitAssignment("--put", put);
             mutations.add(new Mutation(
                     parseItemKey(partition, fields[0]), fields[1].getBytes(StandardCharsets.UTF_8), expiration));
         }
@@ -65,6 +64,24 @@ final class BatchCommand extends SessionCommand {
             throw new IllegalArgumentException("give at least one --put or --delete");
         }
         return session -> createWritePrinter(partition, session.writeAtomically(mutations));
+    }
+
+    /** Returns the last value for each sort key. A map option of picocli would rearrange quotation marks. */
+    static Map<String, String> parseAssignments(String optionName, List<String> texts) {
+        var valuesBySortKey = new LinkedHashMap<String, String>();
+        for (String text : texts) {
+            String[] fields = splitAssignment(optionName, text);
+            valuesBySortKey.put(fields[0], fields[1]);
+        }
+        return valuesBySortKey;
+    }
+
+    private static String[] splitAssignment(String optionName, String text) {
+        String[] fields = text.split("=", 2);
+        if (fields.length < 2) {
+            throw new IllegalArgumentException(optionName + " " + text + " is not of the form SORT=VALUE");
+        }
+        return fields;
     }
 
     static Key parseItemKey(Key partition, String sortKeyText) {

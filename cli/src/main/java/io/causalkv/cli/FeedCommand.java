@@ -95,6 +95,9 @@ final class FeedCommand {
             for (boolean isCaughtUp = false; follows || !isCaughtUp; ) {
                 try {
                     FeedPage page = session.readChanges(cursor);
+                    if (!page.changes().isEmpty()) {
+                        saveSession(session);
+                    }
                     if (!printPage(page)) {
                         return;
                     }

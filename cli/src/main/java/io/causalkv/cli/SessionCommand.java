@@ -8,6 +8,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -42,11 +43,20 @@ abstract class SessionCommand implements Callable<Integer> {
             description = "Continue the session in this file, if it exists, and save the session there.")
     private @Nullable Path tokenFile;
 
+    private @Nullable TokenFile openedTokenFile;
+
+    /** The JSON form of a version. The id is text, because many parsers round a number above 2^53. */
+    record JsonVersion(long timestamp, String id, long revision) {
+        static JsonVersion of(Version version) {
+            return new JsonVersion(version.timestamp(), Long.toString(version.id()), version.revision());
+        }
+    }
+
     /** The JSON form of an item. A value that is not UTF-8 has only its base64 form. */
     record Item(
             String key,
             boolean found,
-            @Nullable Version version,
+            @Nullable JsonVersion version,
             @Nullable String value,
             @Nullable String valueBase64,
             @Nullable String expiresAt) {
@@ -57,12 +67,13 @@ abstract class SessionCommand implements Callable<Integer> {
 
         static Item of(ReadResult result) {
             byte[] bytes = result.value();
+            Version version = result.version();
             String text = result.getText();
             boolean isText = text != null && Arrays.equals(text.getBytes(StandardCharsets.UTF_8), bytes);
             return new Item(
                     result.key().toString(),
                     result.isFound(),
-                    result.version(),
+                    version == null ? null : JsonVersion.of(version),
                     isText ? text : null,
                     bytes == null || isText ? null : Base64.getEncoder().encodeToString(bytes),
                     result.getExpiryTime().map(Instant::toString).orElse(null));
@@ -70,7 +81,7 @@ abstract class SessionCommand implements Callable<Integer> {
     }
 
     /** The JSON form of a saved write. */
-    record SavedWrite(String key, Version version) {}
+    record SavedWrite(String key, JsonVersion version) {}
 
     /** The JSON form of a failure. */
     record FailedRequest(String error, ErrorCode code, boolean retryable, boolean indeterminate) {}
@@ -98,6 +109,7 @@ abstract class SessionCommand implements Callable<Integer> {
                 request.apply(session).run();
                 return getExitStatus();
             }
+            openedTokenFile = file;
             // Saving first finds an unwritable file before a write is made that the file could not record.
             file.mergeSession(session);
             return runRequest(request, session, file);
@@ -106,8 +118,19 @@ abstract class SessionCommand implements Callable<Integer> {
         }
     }
 
+    /** A request that prints results before it returns calls this before each. */
+    final void saveSession(Session session) {
+        try {
+            if (openedTokenFile != null) {
+                openedTokenFile.mergeSession(session);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(describeUnsavedSession(e), e);
+        }
+    }
+
     final Runnable createWritePrinter(Key key, Version version) {
-        return () -> output.printResult(new SavedWrite(key.toString(), version), () -> "OK");
+        return () -> output.printResult(new SavedWrite(key.toString(), JsonVersion.of(version)), () -> "OK");
     }
 
     /** Prints a result only after the file has recorded it: whoever sees the output may start the next command. */

@@ -14,9 +14,7 @@ import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.transaction.TransactionOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,19 +45,19 @@ final class TransactCommand extends SessionCommand {
     private List<String> presentKeys = new ArrayList<>();
 
     @Option(names = "--if-equals", paramLabel = "SORT=VALUE", description = "Require that the item has this value.")
-    private Map<String, String> expectedValues = new LinkedHashMap<>();
+    private List<String> expectedValues = new ArrayList<>();
 
     @Option(
             names = "--if-version",
             paramLabel = "SORT=TIMESTAMP:ID:REVISION",
             description = "Require that the item has this version, whose fields --json prints.")
-    private Map<String, String> expectedVersions = new LinkedHashMap<>();
+    private List<String> expectedVersions = new ArrayList<>();
 
     @Option(names = "--get-old", paramLabel = "SORT", description = "Read the item before the changes.")
     private List<String> earlyReadKeys = new ArrayList<>();
 
     @Option(names = "--put", paramLabel = "SORT=VALUE", description = "Write the UTF-8 text VALUE.")
-    private Map<String, String> puts = new LinkedHashMap<>();
+    private List<String> puts = new ArrayList<>();
 
     @Option(names = "--delete", paramLabel = "SORT", description = "Delete the item.")
     private List<String> deletes = new ArrayList<>();
@@ -68,7 +66,7 @@ final class TransactCommand extends SessionCommand {
             names = "--add",
             paramLabel = "SORT=DELTA",
             description = "Add to a counter. The last DELTA for a SORT counts.")
-    private Map<String, Long> deltas = new LinkedHashMap<>();
+    private List<String> deltas = new ArrayList<>();
 
     @Option(names = "--set-expiry", paramLabel = "SORT", description = "Give the item the expiry of --ttl.")
     private List<String> expiringKeys = new ArrayList<>();
@@ -119,10 +117,12 @@ final class TransactCommand extends SessionCommand {
         var conditions = new ArrayList<Condition>();
         absentKeys.forEach(sort -> conditions.add(new Condition.Absent(parseKey(sort))));
         presentKeys.forEach(sort -> conditions.add(new Condition.Present(parseKey(sort))));
-        expectedVersions.forEach(
-                (sort, version) -> conditions.add(new Condition.VersionEquals(parseKey(sort), parseVersion(version))));
-        expectedValues.forEach((sort, value) ->
-                conditions.add(new Condition.ValueEquals(parseKey(sort), Utf8.encodeText("value", value))));
+        BatchCommand.parseAssignments("--if-version", expectedVersions)
+                .forEach((sort, version) ->
+                        conditions.add(new Condition.VersionEquals(parseKey(sort), parseVersion(version))));
+        BatchCommand.parseAssignments("--if-equals", expectedValues)
+                .forEach((sort, value) ->
+                        conditions.add(new Condition.ValueEquals(parseKey(sort), Utf8.encodeText("value", value))));
         var transaction = new Transaction(
                 conditions,
                 listSteps(),
@@ -138,14 +138,24 @@ final class TransactCommand extends SessionCommand {
         Expiration expiration = PutCommand.parseExpiration(timeToLiveSeconds);
         var steps = new ArrayList<Step>();
         earlyReadKeys.forEach(sort -> steps.add(new Step.Read(parseKey(sort))));
-        puts.forEach((sort, value) -> steps.add(
-                new Step.Put(parseKey(sort), Utf8.encodeText("value", value), keepsExpiry ? null : expiration)));
+        BatchCommand.parseAssignments("--put", puts)
+                .forEach((sort, value) -> steps.add(new Step.Put(
+                        parseKey(sort), Utf8.encodeText("value", value), keepsExpiry ? null : expiration)));
         deletes.forEach(sort -> steps.add(new Step.Delete(parseKey(sort))));
-        deltas.forEach((sort, delta) ->
-                steps.addAll(List.of(new Step.Add(parseKey(sort), delta, minimum), new Step.Read(parseKey(sort)))));
+        BatchCommand.parseAssignments("--add", deltas)
+                .forEach((sort, delta) -> steps.addAll(List.of(
+                        new Step.Add(parseKey(sort), parseDelta(delta), minimum), new Step.Read(parseKey(sort)))));
         expiringKeys.forEach(sort -> steps.add(new Step.SetExpiry(parseKey(sort), expiration)));
         readKeys.forEach(sort -> steps.add(new Step.Read(parseKey(sort))));
         return steps;
+    }
+
+    private static long parseDelta(String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException("DELTA of --add is '" + text + "', but must be a 64-bit integer", e);
+        }
     }
 
     private static Version parseVersion(String text) {

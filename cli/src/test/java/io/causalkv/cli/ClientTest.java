@@ -13,6 +13,7 @@ import io.causalkv.client.model.PartitionPage;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.ScanPage;
 import io.causalkv.client.model.WriteOutcome;
+import io.causalkv.client.token.TokenCodec;
 import io.causalkv.client.token.TokenKey;
 import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.Fault;
@@ -24,7 +25,10 @@ import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Version;
 import io.causalkv.topology.TopologyReader;
+import java.io.FilterWriter;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +39,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -42,6 +47,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The Java client, and the commands that use it, against node processes. */
 @Tag("process")
@@ -314,7 +320,7 @@ class ClientTest {
     }
 
     @Test
-    void enablesAChangeFeedAndContinuesItFromAFile(@TempDir Path directory) {
+    void enablesAChangeFeedAndContinuesItFromAFile(@TempDir Path directory) throws IOException {
         String file = directory.resolve("cursor").toString();
         String tokenOption = "--token-file=" + directory.resolve("token");
         runCommand("put", tokenOption, "catalog/1", "bicycle");
@@ -330,6 +336,7 @@ class ClientTest {
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> runCommand("feed", "read", file).output().contains("\"value\":\"bicycle\""));
         assertThat(runCommand("list", tokenOption, "catalog").output()).isEqualTo("catalog/1\n");
+        checkFollowerSavesTokenBeforeOutput(directory);
         runCommand("delete", tokenOption, "catalog/1");
         await().atMost(Duration.ofMinutes(1))
                 .until(() ->
@@ -346,6 +353,40 @@ class ClientTest {
         assertThat(run.exitStatus()).isEqualTo(ExitStatus.BAD_INPUT);
         assertThat(run.errors()).contains("TOKEN_INVALID");
         assertThat(file).hasContent("my notes");
+    }
+
+    /** The follower's output fails at the first change, which ends the command. */
+    private static void checkFollowerSavesTokenBeforeOutput(Path directory) throws IOException {
+        String cursorFile = directory.resolve("follower-cursor").toString();
+        Path tokenFile = directory.resolve("follower-token");
+        Path tokenAtOutput = directory.resolve("token-at-output");
+        var line = new AtomicReference<String>();
+        Writer output = new FilterWriter(Writer.nullWriter()) {
+            @Override
+            public void write(String text, int offset, int length) throws IOException {
+                if (length > 0) {
+                    line.set(text);
+                    Files.copy(tokenFile, tokenAtOutput);
+                    throw new IOException("the pipe is closed");
+                }
+            }
+        };
+        runCommand("feed", "open", "--copy", "catalog", cursorFile);
+        String[] arguments = {
+            "feed", "read", "--follow", cursorFile, "--token-file=" + tokenFile, "--directory=" + cluster.getDirectory()
+        };
+
+        CausalKvCommand.createCommandLine(arguments)
+                .setOut(new PrintWriter(output))
+                .execute(arguments);
+
+        assertThat(TokenCodec.inspectText(Files.readString(tokenAtOutput).strip())
+                        .context()
+                        .getMaxPosition())
+                .isGreaterThanOrEqualTo(new JsonMapper()
+                        .readTree(line.get())
+                        .at("/version/timestamp")
+                        .asLong());
     }
 
     private static ClusterOptions createOptions() {

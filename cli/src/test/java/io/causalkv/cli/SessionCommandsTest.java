@@ -179,6 +179,9 @@ class SessionCommandsTest {
                 .isEqualTo("FALSE_CONDITION");
         runJson(1, "transact", "orders/lock", "--if-equals=owner=ben", "--delete=owner");
         JsonNode version = runJson(0, "get", "orders/lock/owner").get("version");
+        assertThat(version.get("id").isString())
+                .as("a parser with doubles keeps the id")
+                .isTrue();
         String condition = "--if-version=owner="
                 + Stream.of("timestamp", "id", "revision")
                         .map(field -> version.get(field).asString())
@@ -191,6 +194,20 @@ class SessionCommandsTest {
         runJson(1, "transact", "orders/lock", condition, "--delete=owner");
         runJson(2, "transact", "orders/lock", "--if-version=owner=1", "--delete=owner");
         runJson(0, "transact", "orders/lock", "--if-present=owner", "--if-equals=owner=eva", "--delete=owner");
+    }
+
+    @Test
+    void keepsTheQuotationMarksOfATransactionsValues() {
+        String value = "default \\\"\\\" or \"red\" frame";
+
+        runJson(0, "transact", "listings/quoted", "--put", "note=" + value);
+
+        assertThat(runJson(0, "get", "listings/quoted/note").get("value").asString())
+                .isEqualTo(value);
+        runJson(0, "batch", "listings/quoted", "--put", "note=" + value);
+        runJson(0, "transact", "listings/quoted", "--if-equals", "note=" + value, "--delete=note");
+        runJson(2, "transact", "listings/quoted", "--put=note");
+        runJson(2, "transact", "listings/quoted", "--add=count=one");
     }
 
     @Test

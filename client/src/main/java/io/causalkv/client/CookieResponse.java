@@ -33,6 +33,18 @@ final class CookieResponse extends HttpServletResponseWrapper implements AutoClo
     }
 
     @Override
+    public void setContentLength(int length) {
+        updateCookies();
+        super.setContentLength(length);
+    }
+
+    @Override
+    public void setContentLengthLong(long length) {
+        updateCookies();
+        super.setContentLengthLong(length);
+    }
+
+    @Override
     public void flushBuffer() throws IOException {
         updateCookies();
         super.flushBuffer();
@@ -146,7 +158,7 @@ final class CookieResponse extends HttpServletResponseWrapper implements AutoClo
     }
 
     private void updateCookies() {
-        session.updateCookies((HttpServletResponse) getResponse(), mayBeReset);
+        session.updateCookies(mayBeReset);
         mayBeReset = false;
     }
 }

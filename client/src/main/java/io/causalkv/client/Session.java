@@ -61,6 +61,10 @@ public final class Session {
         return state.copyState();
     }
 
+    String exportCookieToken() {
+        return tokens.exportCookieToken(state);
+    }
+
     /** Reads a key. An absent key is a result, and a refused read is an exception; neither is reported as the other. */
     public ReadResult getValue(Key key) {
         return thread.runTask(createGet(key));

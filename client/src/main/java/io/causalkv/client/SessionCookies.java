@@ -1,6 +1,7 @@
 package io.causalkv.client;
 
 import io.causalkv.client.model.CausalKvException;
+import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class SessionCookies {
+    /** RFC 6265 requires no browser to store a larger cookie. */
+    private static final int MAX_COOKIE_BYTES = 4096;
+
     private static final Pattern NAME_PATTERN = Pattern.compile("[\\w-]+");
     private static final Pattern ATTRIBUTES_PATTERN = Pattern.compile("(?i)(?!(.*;)? *(max-age|expires) *=)[ -~]+");
     private static final Set<ErrorCode> INVALID_TOKEN_CODES = Set.of(
@@ -102,10 +106,14 @@ public final class SessionCookies {
      * Returns the {@code Set-Cookie} values that replace the tokens in {@code cookieHeader} with that of {@code session}.
      * Send them after a failed operation too, because the token records an indeterminate write.
      *
-     * @throws CausalKvException see {@link Session#exportToken}
+     * <p>If the session depends on more than 10 writes that are not replicated everywhere yet, this waits for them: normally for
+     * under half a second, and in an outage for up to 3 seconds.
+     *
+     * @throws CausalKvException with the retryable code TOO_MANY_DEPENDENCIES if a browser would ignore the cookie for its size.
+     *     Answer with an error then, because the browser's session lacks the request's operations
      */
     public List<String> createSetCookieHeaders(Session session, @Nullable String cookieHeader) {
-        String token = session.exportToken();
+        String token = session.exportCookieToken();
         // Parallel responses with equal tokens share one cookie.
         long tokenHash = UUID.nameUUIDFromBytes(token.getBytes(StandardCharsets.US_ASCII))
                 .getLeastSignificantBits();
@@ -114,8 +122,13 @@ public final class SessionCookies {
         if (token.equals(replacedTokens.remove(name)) && replacedTokens.isEmpty()) {
             return List.of();
         }
-        var headers = new ArrayList<String>();
-        headers.add(formatCookie(name, token, maxAgeSeconds));
+        String cookie = formatCookie(name, token, maxAgeSeconds);
+        if (cookie.length() > MAX_COOKIE_BYTES) {
+            throw new CausalKvException(new Failure(
+                    ErrorCode.TOO_MANY_DEPENDENCIES,
+                    "the session's cookie has " + cookie.length() + " bytes; the limit is " + MAX_COOKIE_BYTES));
+        }
+        var headers = new ArrayList<>(List.of(cookie));
         replacedTokens.keySet().forEach(replacedName -> headers.add(formatCookie(replacedName, "", 0)));
         return headers;
     }

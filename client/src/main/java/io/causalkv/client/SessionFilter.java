@@ -1,19 +1,14 @@
 package io.causalkv.client;
 
 import io.causalkv.client.model.CausalKvException;
-import jakarta.servlet.AsyncContext;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
-import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 
 /**
  * A Jakarta servlet filter that carries each browser's session in {@link SessionCookies}. Map it to all dispatcher types, with
@@ -56,11 +51,11 @@ public final class SessionFilter implements Filter {
             throws IOException, ServletException {
         var httpRequest = (HttpServletRequest) request;
         if (request.getAttribute(ATTRIBUTE_NAME) == null) {
-            request.setAttribute(ATTRIBUTE_NAME, new RequestSession(cookies, httpRequest));
+            request.setAttribute(ATTRIBUTE_NAME, new RequestSession(cookies, httpRequest, response));
         }
         // Closing it sets the cookies of a response without a body, also after an exception.
         try (var wrapped = new CookieResponse((HttpServletResponse) response, getState(request))) {
-            chain.doFilter(new AsyncRequest(httpRequest, wrapped), wrapped);
+            chain.doFilter(new CookieRequest(httpRequest, wrapped, getState(request)), wrapped);
         }
     }
 
@@ -69,45 +64,5 @@ public final class SessionFilter implements Filter {
             return state;
         }
         throw new IllegalStateException("the request has not passed a SessionFilter");
-    }
-
-    /** Makes an asynchronous handler use the wrapped response, and sets the cookies before it completes. */
-    private static final class AsyncRequest extends HttpServletRequestWrapper {
-        private final CookieResponse response;
-
-        AsyncRequest(HttpServletRequest request, CookieResponse response) {
-            super(request);
-            this.response = response;
-        }
-
-        @Override
-        public AsyncContext startAsync() {
-            return startAsync(this, response);
-        }
-
-        @Override
-        public AsyncContext startAsync(ServletRequest asyncRequest, ServletResponse asyncResponse) {
-            return wrapContext(super.startAsync(asyncRequest, asyncResponse));
-        }
-
-        @Override
-        public AsyncContext getAsyncContext() {
-            return wrapContext(super.getAsyncContext());
-        }
-
-        private AsyncContext wrapContext(AsyncContext context) {
-            InvocationHandler handler = (proxy, method, arguments) -> {
-                if (method.getName().equals("complete")) {
-                    response.close();
-                }
-                try {
-                    return method.invoke(context, arguments);
-                } catch (InvocationTargetException e) {
-                    throw e.getTargetException();
-                }
-            };
-            return (AsyncContext) Proxy.newProxyInstance(
-                    AsyncContext.class.getClassLoader(), new Class<?>[] {AsyncContext.class}, handler);
-        }
     }
 }

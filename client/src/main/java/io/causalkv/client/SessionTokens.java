@@ -25,7 +25,24 @@ record SessionTokens(
     String exportToken(SessionState state) {
         long startNanos = System.nanoTime();
         SessionState snapshot = TokenBudget.findFittingSnapshot(state);
-        SessionState exported = snapshot != null ? snapshot : thread.runTask(createCompaction(state));
+        return encodeToken(snapshot != null ? snapshot : thread.runTask(createCompaction(state)), startNanos);
+    }
+
+    /** Returns a short token, or else one of any length: it is the only record of the request's operations. */
+    String exportCookieToken(SessionState state) {
+        long startNanos = System.nanoTime();
+        SessionState exported = state.copyState();
+        if (!TokenBudget.fitsCookie(exported.getContext())) {
+            try {
+                exported = thread.runTask((engine, callback) -> engine.compactForCookie(state, callback));
+            } catch (CausalKvException uncompacted) {
+                exported = state.copyState();
+            }
+        }
+        return encodeToken(exported, startNanos);
+    }
+
+    private String encodeToken(SessionState exported, long startNanos) {
         if (hasStaleKeys()) {
             try {
                 thread.runTask(createExportRefresh(startNanos));

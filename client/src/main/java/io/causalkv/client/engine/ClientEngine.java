@@ -376,7 +376,17 @@ public final class ClientEngine {
         if (snapshot != null) {
             callback.handleSuccess(snapshot);
         } else {
-            startTask(new TokenCompaction(dispatcher, session, callback));
+            startTask(new TokenCompaction(dispatcher, session, TokenBudget::fitsToken, callback));
+        }
+    }
+
+    /** As {@link #compactSession}, but also waits briefly for a context that {@link TokenBudget#fitsCookie fits a cookie}. */
+    public void compactForCookie(SessionState session, Callback<SessionState> callback) {
+        SessionState snapshot = session.copyState();
+        if (TokenBudget.fitsCookie(snapshot.getContext())) {
+            callback.handleSuccess(snapshot);
+        } else {
+            startTask(new TokenCompaction(dispatcher, session, TokenBudget::fitsCookie, callback));
         }
     }
 

@@ -25,7 +25,15 @@ public final class TokenBudget {
     /** 1,023 characters are 767 bytes, of which the header, the version floor, the start time and the signature take at most 32. */
     private static final int MAX_CONTEXT_BYTES = 735;
 
+    /** Each parallel response leaves a cookie. With this many dots it has about 250 bytes, so 30 fit a header of 8 KiB. */
+    private static final int MAX_COOKIE_DOT_COUNT = 10;
+
     private TokenBudget() {}
+
+    /** Returns whether the token of {@code context} needs no {@link ClientEngine#compactForCookie compaction for a cookie}. */
+    public static boolean fitsCookie(Context context) {
+        return context.getDotCount() <= MAX_COOKIE_DOT_COUNT && fitsToken(context);
+    }
 
     /** Returns whether a token can hold {@code context} unchanged. */
     public static boolean fitsToken(Context context) {

@@ -4,6 +4,7 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
+import java.util.function.Predicate;
 
 /**
  * Shrinks a copy of a session that is too large for a token. It asks nodes to compact the copy until the frontier has
@@ -17,24 +18,31 @@ final class TokenCompaction implements PolledTask {
      */
     static final long MAX_WAIT_MICROS = 3_000_000;
 
+    /** The limit for a session that fits a token already. It exceeds the frontier's lag outside a fault. */
+    private static final long MAX_OPTIONAL_WAIT_MICROS = 1_000_000;
+
     private final Dispatcher dispatcher;
     private final SessionState session;
     private final Context initialContext;
     private final SessionState copy;
+    private final Predicate<Context> goal;
     private final Callback<SessionState> callback;
     private final long deadlineMicros;
     private long nextRequestMicros = Long.MIN_VALUE;
     private int failureCount;
     private boolean finished;
 
-    TokenCompaction(Dispatcher dispatcher, SessionState session, Callback<SessionState> callback) {
+    /** It ends before its deadline once the context satisfies {@code goal}, which implies that it fits a token. */
+    TokenCompaction(
+            Dispatcher dispatcher, SessionState session, Predicate<Context> goal, Callback<SessionState> callback) {
+        this.goal = goal;
         this.dispatcher = dispatcher;
         this.session = session;
         this.callback = callback;
         initialContext = session.getContext();
         copy = new SessionState(initialContext, session.getVersionFloor());
-        deadlineMicros =
-                dispatcher.host.getMonotonicMicros() + Math.min(MAX_WAIT_MICROS, dispatcher.config.timeoutMicros());
+        long waitMicros = TokenBudget.fitsToken(initialContext) ? MAX_OPTIONAL_WAIT_MICROS : MAX_WAIT_MICROS;
+        deadlineMicros = dispatcher.host.getMonotonicMicros() + Math.min(waitMicros, dispatcher.config.timeoutMicros());
     }
 
     @Override
@@ -64,7 +72,7 @@ final class TokenCompaction implements PolledTask {
         long nowMicros = dispatcher.host.getMonotonicMicros();
         nextRequestMicros = nowMicros + Operation.RECHECK_MICROS;
         failureCount += compacted ? 0 : 1;
-        if (compacted && TokenBudget.fitsToken(copy.getContext())) {
+        if (compacted && goal.test(copy.getContext())) {
             finishCompaction();
         }
     }

@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
+import io.causalkv.client.SessionCookies;
 import io.causalkv.client.SessionFilter;
+import io.causalkv.client.model.Mutation;
 import io.causalkv.core.Key;
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.Filter;
 import jakarta.servlet.FilterRegistration;
+import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -17,11 +23,16 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.catalina.Context;
 import org.apache.catalina.startup.Tomcat;
 import org.apache.tomcat.util.descriptor.web.ErrorPage;
@@ -31,12 +42,21 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The filter in Tomcat. The query of a request selects how its handler ends the response. */
 @Tag("process")
 class SessionFilterTest {
+    private static final List<String> CONTEXT_PATHS = List.of("/plain", "/error-page");
     private static final AtomicReference<String> LAST_TOKEN = new AtomicReference<>();
+    private static final AtomicReference<Session> LAST_SESSION = new AtomicReference<>();
+
+    /** Stands for a task that writes after the handler has returned. The timeout starts when this filter has returned too. */
+    private static final Filter LATE_WRITE_FILTER = (request, response, chain) -> {
+        chain.doFilter(request, response);
+        writeKey(SessionFilter.getSession(request));
+    };
 
     private static TestCluster cluster;
     private static CausalKvClient client;
@@ -50,20 +70,33 @@ class SessionFilterTest {
         tomcat.setBaseDir(directory.resolve("tomcat").toString());
         tomcat.setPort(0);
         tomcat.getConnector().setProperty("address", "127.0.0.1");
-        Context context = tomcat.addContext("", null);
+        var oversizedCookies = new SessionCookies(client, "ckv", Duration.ofDays(1), "Path=/" + "x".repeat(4096));
+        for (String path : CONTEXT_PATHS) {
+            addShop(path, new SessionFilter(client));
+            addShop(path + "/oversized_cookie", new SessionFilter(oversizedCookies));
+        }
+        tomcat.start();
+    }
+
+    private static void addShop(String path, SessionFilter sessionFilter) {
+        Context context = tomcat.addContext(path, null);
         Tomcat.addServlet(context, "shop", new ShopServlet()).setAsyncSupported(true);
         context.addServletMappingDecoded("/*", "shop");
-        var errorPage = new ErrorPage();
-        errorPage.setLocation("/error");
-        context.addErrorPage(errorPage);
         context.addServletContainerInitializer(
                 (_, servletContext) -> {
-                    FilterRegistration.Dynamic filter = servletContext.addFilter("session", new SessionFilter(client));
+                    FilterRegistration.Dynamic outer = servletContext.addFilter("late-write", LATE_WRITE_FILTER);
+                    outer.setAsyncSupported(true);
+                    outer.addMappingForUrlPatterns(EnumSet.of(DispatcherType.REQUEST), true, "/timeout/*");
+                    FilterRegistration.Dynamic filter = servletContext.addFilter("session", sessionFilter);
                     filter.setAsyncSupported(true);
-                    filter.addMappingForUrlPatterns(EnumSet.allOf(DispatcherType.class), false, "/*");
+                    filter.addMappingForUrlPatterns(EnumSet.allOf(DispatcherType.class), true, "/*");
                 },
                 null);
-        tomcat.start();
+        if (path.startsWith("/error-page")) {
+            var errorPage = new ErrorPage();
+            errorPage.setLocation("/error");
+            context.addErrorPage(errorPage);
+        }
     }
 
     @AfterAll
@@ -74,29 +107,44 @@ class SessionFilterTest {
         cluster.close();
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "empty",
-                "writer",
-                "stream",
-                "flush",
-                "redirect",
-                "error",
-                "exception",
-                "reset",
-                "async",
-                "dispatch"
-            })
-    void setsOneCookieWithTheLastToken(String ending) throws Exception {
-        List<String> headers = sendRequest(ending, "login=1");
+    static Stream<Arguments> listEndings() throws IOException {
+        Path table = Path.of(System.getProperty("causalkv.home"), "testing/libraries/response-endings.txt");
+        return Files.readAllLines(table).stream()
+                .map(line -> line.split(" +", -1))
+                .filter(row -> !row[0].equals("#") && row[2].contains("java"))
+                .flatMap(row ->
+                        CONTEXT_PATHS.stream().map(path -> Arguments.of(row[0], Integer.valueOf(row[1]), path)));
+    }
 
+    @ParameterizedTest
+    @MethodSource("listEndings")
+    void setsOneCookieWithTheLastToken(String ending, int expectedStatus, String contextPath) throws Exception {
+        HttpResponse<String> response = sendRequest(contextPath, ending, "login=1");
+
+        List<String> headers = response.headers().allValues("Set-Cookie");
+        assertThat(response.statusCode()).isEqualTo(expectedStatus);
+        assertThat(headers.contains("theme=dark")).isEqualTo(!ending.equals("reset"));
+        if (ending.equals("oversized_cookie")) {
+            assertThat(headers).containsExactly("theme=dark");
+            assertThat(response.body()).doesNotContain("saved");
+            return;
+        }
+        String token = ending.equals("many_writes") ? LAST_SESSION.get().exportToken() : LAST_TOKEN.get();
         assertThat(headers)
                 .filteredOn(header -> header.startsWith("ckv."))
                 .singleElement()
                 .asString()
-                .contains("=" + LAST_TOKEN.get() + ";");
-        assertThat(headers.contains("theme=dark")).isEqualTo(!ending.equals("reset"));
+                .contains("=" + token + ";");
+    }
+
+    /** On a slow machine, the wait for replication can end first. */
+    @Test
+    void setsAShortCookieAfterManyWrites() throws Exception {
+        for (int attemptCount = 1;
+                getCookie(sendRequest("many_writes", "login=1")).length() >= 300;
+                attemptCount++) {
+            assertThat(attemptCount).as("attempts with a long cookie").isLessThan(20);
+        }
     }
 
     @Test
@@ -126,70 +174,129 @@ class SessionFilterTest {
     }
 
     private static List<String> sendRequest(String query, String cookies) throws Exception {
-        var uri = URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort() + "/?" + query);
+        return sendRequest("/error-page", query, cookies).headers().allValues("Set-Cookie");
+    }
+
+    private static HttpResponse<String> sendRequest(String contextPath, String query, String cookies) throws Exception {
+        int port = tomcat.getConnector().getLocalPort();
+        var uri = URI.create("http://127.0.0.1:" + port + contextPath + "/" + query + "/?" + query);
         try (HttpClient browser = HttpClient.newHttpClient()) {
             return browser.send(
-                            HttpRequest.newBuilder(uri)
-                                    .header("Cookie", cookies)
-                                    .build(),
-                            HttpResponse.BodyHandlers.discarding())
-                    .headers()
-                    .allValues("Set-Cookie");
+                    HttpRequest.newBuilder(uri).header("Cookie", cookies).build(),
+                    HttpResponse.BodyHandlers.ofString());
         }
+    }
+
+    private static void writeKey(Session session) {
+        session.putText(Key.of("carts", "item" + System.nanoTime()), "1");
+        LAST_TOKEN.set(session.exportToken());
     }
 
     private static final class ShopServlet extends HttpServlet {
         private static final long serialVersionUID = 1;
 
         @Override
-        protected void doGet(HttpServletRequest request, HttpServletResponse response) throws IOException {
+        protected void doGet(HttpServletRequest request, HttpServletResponse response)
+                throws IOException, ServletException {
             String query = request.getQueryString();
-            if (request.getDispatcherType() != DispatcherType.REQUEST || query.equals("unused")) {
+            DispatcherType dispatcherType = request.getDispatcherType();
+            if (dispatcherType == DispatcherType.INCLUDE || dispatcherType == DispatcherType.FORWARD) {
+                writeKey(SessionFilter.getSession(request));
+                response.getWriter().print("x".repeat(query.equals("include_overflow") ? 100_000 : 1));
+            }
+            if (dispatcherType != DispatcherType.REQUEST || query.equals("unused")) {
                 return;
             }
             Session session = SessionFilter.getSession(request);
+            LAST_SESSION.set(session);
             if (query.equals("resume")) {
                 return;
             }
             response.addHeader("Set-Cookie", "theme=dark");
             writeKey(session);
             switch (query) {
-                case "writer" -> {
+                case "empty" -> response.setStatus(204);
+                case "body", "oversized_cookie" -> response.getWriter().print("saved");
+                case "write_after_status" -> {
+                    response.setStatus(200);
                     response.getWriter().print("header");
                     writeKey(session);
                     response.getWriter().print("x".repeat(100_000));
                 }
-                case "stream" -> {
+                case "write_in_stream" -> {
                     response.getOutputStream().write(1);
                     writeKey(session);
-                    response.getOutputStream().write(new byte[100_000]);
+                    response.getOutputStream().write(new byte[3_000_000]);
+                }
+                case "many_writes" -> {
+                    session.writeBatch(IntStream.range(0, 40)
+                            .mapToObj(index -> new Mutation(Key.of("carts", "many" + index), new byte[1]))
+                            .toList());
+                    response.getOutputStream().write(new byte[3_000_000]);
                 }
                 case "flush" -> response.flushBuffer();
                 case "redirect" -> response.sendRedirect("/cart");
-                case "error" -> response.sendError(409);
+                case "error_status" -> response.sendError(409);
                 case "exception" -> throw new IllegalStateException("the handler has failed");
                 case "reset" -> {
                     response.getWriter().print("discarded");
                     response.reset();
                 }
-                case "async", "dispatch" -> {
-                    AsyncContext context = request.startAsync();
-                    context.start(() -> {
-                        writeKey(session);
-                        if (query.equals("async")) {
-                            context.complete();
-                        } else {
-                            context.dispatch();
-                        }
-                    });
+                case "forward" -> request.getRequestDispatcher("/fragment").forward(request, response);
+                case "include", "include_overflow" -> {
+                    response.getWriter().print("<html>");
+                    request.getRequestDispatcher("/fragment").include(request, response);
+                    response.getWriter().print("</html>");
                 }
-                default -> {}
+                default -> endAsynchronously(query, request.startAsync(), session);
             }
         }
 
-        private static void writeKey(Session session) {
-            session.putText(Key.of("carts", "item" + System.nanoTime()), "1");
-            LAST_TOKEN.set(session.exportToken());
+        private static void endAsynchronously(String ending, AsyncContext context, Session session) {
+            switch (ending) {
+                case "async" -> startTask(context, session, context::complete);
+                case "dispatch" -> startTask(context, session, context::dispatch);
+                case "exception_in_stream" -> {
+                    context.setTimeout(1);
+                    var written = new CompletableFuture<Void>();
+                    startTask(context, session, () -> {
+                        written.complete(null);
+                        throw new IllegalStateException("the task has failed");
+                    });
+                    written.join();
+                }
+                case "timeout" -> context.setTimeout(1);
+                case "timeout_listener" -> {
+                    context.setTimeout(1);
+                    context.addListener(new TimeoutListener(session));
+                }
+                default -> throw new IllegalArgumentException("ending=" + ending + " is unknown");
+            }
         }
+
+        private static void startTask(AsyncContext context, Session session, Runnable ending) {
+            context.start(() -> {
+                writeKey(session);
+                ending.run();
+            });
+        }
+    }
+
+    private record TimeoutListener(Session session) implements AsyncListener {
+        @Override
+        public void onTimeout(AsyncEvent event) {
+            writeKey(session);
+            ((HttpServletResponse) event.getAsyncContext().getResponse()).setStatus(202);
+            event.getAsyncContext().complete();
+        }
+
+        @Override
+        public void onComplete(AsyncEvent event) {}
+
+        @Override
+        public void onError(AsyncEvent event) {}
+
+        @Override
+        public void onStartAsync(AsyncEvent event) {}
     }
 }

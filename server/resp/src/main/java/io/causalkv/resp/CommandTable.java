@@ -114,6 +114,7 @@ final class CommandTable {
         addCommand("SESSION|RUN", -5, Keys.NONE, new Command.Run());
         addCommand("SESSION|TIME", 2, Keys.NONE, new Command.Time());
         addCommand("SESSION|EXPORT", 2, Keys.NONE, new Command.Query(SessionCommands::runExport));
+        addCommand("SESSION|COMPACT", 2, Keys.NONE, new Command.Query(SessionCommands::runCompact));
         addCommand("SESSION|IMPORT", 3, Keys.NONE, new Command.Import());
         addLocal("SESSION|RESET", 2, SessionCommands::runReset);
 

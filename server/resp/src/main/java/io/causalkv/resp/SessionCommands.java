@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
-/** SESSION EXPORT, IMPORT, RESET and TIME. */
+/** SESSION EXPORT, COMPACT, IMPORT, RESET and TIME. */
 final class SessionCommands {
     private static final long TOKEN_RETRY_MILLIS = 50;
     /** Within these 3 s the frontier covers a write, unless all of its copies are unreachable. */
@@ -23,6 +23,10 @@ final class SessionCommands {
                         execution.getSession(),
                         execution.replyWith(
                                 compacted -> execution.getServer().encodeToken(execution.getPrincipal(), compacted)));
+    }
+
+    static void runCompact(Execution execution, List<byte[]> arguments) {
+        execution.getEngine().compactForCookie(execution.getSession(), execution.replyWith(_ -> RespValue.Status.OK));
     }
 
     static void runImport(Execution execution, ConnectionSession session, byte[] token) {
