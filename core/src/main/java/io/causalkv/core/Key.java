@@ -153,6 +153,10 @@ public final class Key implements Comparable<Key> {
         return Arrays.copyOfRange(encoded, getPartitionKeyOffset(encoded), getSortKeyOffset());
     }
 
+    public int getPartitionKeyLength() {
+        return getPartitionKeyLength(encoded);
+    }
+
     public byte[] getSortKey() {
         return Arrays.copyOfRange(encoded, getSortKeyOffset(), encoded.length);
     }

@@ -26,7 +26,7 @@ public record PartitionHeader(long clearedThrough, long expiry, long writeTime) 
 
     /** Returns whether the partition key of {@code key} is short enough for the reserved sort keys. */
     public static boolean fitsPartition(Key key) {
-        return key.getPartitionKey().length + HEADER_SORT_KEY.length <= Limits.MAX_KEY_BYTES;
+        return key.getPartitionKeyLength() + HEADER_SORT_KEY.length <= Limits.MAX_KEY_BYTES;
     }
 
     public static Key createHeaderKey(Key key) {
@@ -56,6 +56,12 @@ public record PartitionHeader(long clearedThrough, long expiry, long writeTime) 
 
     public static boolean isReservedKey(Key key) {
         return isHeaderKey(key) || isTimerKey(key) || isTombstoneKey(key);
+    }
+
+    public static boolean isReservedSortKey(byte[] sortKey) {
+        return Arrays.equals(sortKey, HEADER_SORT_KEY)
+                || Arrays.equals(sortKey, TIMER_SORT_KEY)
+                || Arrays.equals(sortKey, TOMBSTONE_SORT_KEY);
     }
 
     public static boolean isFieldKey(Key key) {

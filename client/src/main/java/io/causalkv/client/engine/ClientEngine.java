@@ -22,6 +22,7 @@ import io.causalkv.core.map.Site;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.core.wire.PartitionSlice;
+import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -172,8 +173,14 @@ public final class ClientEngine {
 
     /** Reads the first page of {@code range}, with at most {@code limit} items. */
     public void scanRange(SessionState session, KeyRange range, int limit, Callback<ScanPage> callback) {
+        scanRange(session, range, limit, Request.ScanMode.MASKED, callback);
+    }
+
+    /** As the other overload, for the rows of {@code mode}. */
+    public void scanRange(
+            SessionState session, KeyRange range, int limit, Request.ScanMode mode, Callback<ScanPage> callback) {
         if (checkLimit(limit, callback) && checkSession(session, range.start(), callback)) {
-            new ScanOperation(dispatcher, session, range, limit, callback).startOperation();
+            new ScanOperation(dispatcher, session, range, limit, mode, callback).startOperation();
         }
     }
 

@@ -8,6 +8,7 @@ import io.causalkv.core.Limits;
 import io.causalkv.core.Locator;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.wire.PartitionSlice;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
@@ -164,7 +165,7 @@ final class PartitionListing extends ShardFanOut<PartitionSlice> {
             }
         }
 
-        /** The limit doubles with each page that has no item, since a partition may start with many expired ones. */
+        /** Only below feature level 6 can a page be empty before the end. The limit then doubles with each page. */
         private void findFirstItem(KeyRange range, int pageLimit) {
             Consumer<ScanPage> onPage = page -> {
                 Optional<Key> item = page.items().stream()
@@ -180,8 +181,11 @@ final class PartitionListing extends ShardFanOut<PartitionSlice> {
                 pendingCount--;
                 scanNextPartition();
             };
+            Request.ScanMode mode = FeatureLevels.hasLevel6(dispatcher.getMap())
+                    ? Request.ScanMode.FIRST_FIELD
+                    : Request.ScanMode.MASKED;
             var scan = new ScanOperation(
-                    dispatcher, session, range, pageLimit, Callback.of(onPage, PartitionListing.this::failCall));
+                    dispatcher, session, range, pageLimit, mode, Callback.of(onPage, PartitionListing.this::failCall));
             scan.quota = dispatcher.partQuota;
             scan.startOperation();
         }

@@ -25,7 +25,7 @@ final class RangeRead<T> {
     static final long NO_DEADLINE = Long.MAX_VALUE;
 
     /** A replica reads the whole range, with its tombstones, before it sends the first page. */
-    private static final long SNAPSHOT_GRACE_PERIOD_MICROS = 25_000_000;
+    static final long SNAPSHOT_GRACE_PERIOD_MICROS = 25_000_000;
 
     /** One for each replica that may fail, and one that succeeds. */
     private static final int MAX_SNAPSHOT_COUNT = 4;

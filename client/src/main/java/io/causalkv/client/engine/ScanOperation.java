@@ -18,20 +18,34 @@ final class ScanOperation extends Operation {
     private final Context context;
     private final KeyRange range;
     private final int limit;
+    private final Request.ScanMode mode;
     private final Callback<ScanPage> callback;
 
-    ScanOperation(Dispatcher dispatcher, SessionState session, KeyRange range, int limit, Callback<ScanPage> callback) {
+    ScanOperation(
+            Dispatcher dispatcher,
+            SessionState session,
+            KeyRange range,
+            int limit,
+            Request.ScanMode mode,
+            Callback<ScanPage> callback) {
         super(dispatcher, range.start());
         this.session = session;
         this.context = session.getContext();
         this.range = range;
         this.limit = limit;
+        this.mode = mode;
         this.callback = callback;
     }
 
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
-        return new Request.Scan(id, range, limit, context, lastResort, session.isStable(), Request.Scan.SINGLE_PAGE);
+        return new Request.Scan(
+                id, range, limit, context, lastResort, session.isStable(), Request.Scan.SINGLE_PAGE, mode);
+    }
+
+    @Override
+    long getGracePeriodMicros() {
+        return mode == Request.ScanMode.FIRST_FIELD ? RangeRead.SNAPSHOT_GRACE_PERIOD_MICROS : 0;
     }
 
     @Override

@@ -294,13 +294,16 @@ public sealed interface Request {
     /** An administrative command, answered by {@link Reply.AdminResult}. The command defines its payloads. */
     record Admin(long id, String command, byte[] payload) implements Request {}
 
-    /** Which rows a {@link Scan} returns. Below feature level 6, every scan is {@link #UNMASKED}. */
+    /** Which rows a {@link Scan} returns. Below feature level 6, {@link #MASKED} acts as {@link #UNMASKED}. */
     enum ScanMode {
-        /** The items that the partition's header and tombstone have not deleted. */
+        /** The items that the partition's header and tombstone have not deleted, without the reserved rows. */
         MASKED,
         /** The stored rows, whatever the partition's header and tombstone say. */
         UNMASKED,
-        /** As MASKED, but only the first field, however many deleted ones precede it. */
+        /**
+         * As MASKED, but the page ends only at its limit or with the range, however many deleted items it passes. Its values are
+         * empty, and a field has the pending expiry of its partition. It needs feature level 6, and one ascending page.
+         */
         FIRST_FIELD
     }
 

@@ -12,6 +12,7 @@ import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.VersionStore;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -95,7 +96,7 @@ final class ExpiredHashSweeper {
             Condition unchanged = headerRow.isFound()
                     ? new Condition.VersionEquals(headerKey, Objects.requireNonNull(headerRow.version()))
                     : new Condition.Absent(headerKey);
-            engine.scanRange(session, range, MAX_PAGE_ITEMS, continueWith(page -> {
+            engine.scanRange(session, range, MAX_PAGE_ITEMS, Request.ScanMode.UNMASKED, continueWith(page -> {
                 var steps = new ArrayList<Step>();
                 page.items().stream()
                         .filter(item -> header.clearsItem(item.key(), Objects.requireNonNull(item.version())))

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Reads keys, among them fields, from one snapshot with the headers of their hashes, and hides the fields that have expired. */
+/**
+ * Reads keys, among them fields, from one snapshot. At feature level 5 it adds the headers of their hashes, and hides the
+ * fields that have expired.
+ */
 final class FieldReader {
     private final Execution execution;
     private final List<Key> keys;
@@ -30,10 +33,15 @@ final class FieldReader {
         return execution.hasLevel5() && PartitionHeader.fitsPartition(key);
     }
 
+    /** Returns whether the replicas leave it to this node to hide the expired fields of the hash of {@code key}. */
+    static boolean mustApplyHeader(Execution execution, Key key) {
+        return !execution.tryRequireMasking() && mayHaveHeader(execution, key);
+    }
+
     static void readFields(Execution execution, List<Key> keys, Consumer<List<ReadResult>> continuation) {
         var headerKeys = new LinkedHashSet<Key>();
         for (Key key : keys) {
-            if (PartitionHeader.isFieldKey(key) && mayHaveHeader(execution, key)) {
+            if (PartitionHeader.isFieldKey(key) && mustApplyHeader(execution, key)) {
                 headerKeys.add(PartitionHeader.createHeaderKey(key));
             }
         }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Scans pages of one partition without its reserved rows and expired fields.
  *
- * <p>The header is read in parallel with the first page. If there is or was one, that page is read again after it: a later
+ * <p>At feature level 5, the header is read in parallel with the first page. If there is or was one, that page is read again after it: a later
  * header may have been removed together with the fields that it cleared.
  */
 final class FieldScanner {
@@ -32,7 +32,7 @@ final class FieldScanner {
     /** As {@link io.causalkv.client.engine.ClientEngine#scanRange}. A failure ends the command. */
     void scanPage(KeyRange range, int limit, Consumer<ScanPage> continuation) {
         Consumer<ScanPage> onPage = page -> continuation.accept(filterPage(page));
-        if (header == null && FieldReader.mayHaveHeader(execution, range.start())) {
+        if (header == null && FieldReader.mustApplyHeader(execution, range.start())) {
             var first = new FirstPage(onPage, () -> scanPage(range, limit, continuation));
             first.readHeader(range.start());
             onPage = first::handlePage;

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** One read of a whole hash from one snapshot. The header comes last, so expired fields are removed at the end. */
+/** One read of a whole hash from one snapshot. At feature level 5 the header comes last, so expired fields are removed at the end. */
 final class HashSnapshot {
     /** What is kept of a page. Each item repeats the hash's key, so it is not. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -31,6 +31,7 @@ final class HashSnapshot {
             execution.finishWith(view.createReply(0, List.of()));
             return;
         }
+        execution.tryRequireMasking();
         var snapshot = new HashSnapshot(execution, view);
         execution
                 .getEngine()

@@ -40,11 +40,13 @@ final class KeyListing {
     private final ScanOptions options;
     private final String keyspace;
     private final List<RespValue> matches = new ArrayList<>();
+    private final boolean isMaskedByReplicas;
     private int examinedCount;
 
     private KeyListing(Execution execution, ScanOptions options) {
         this.execution = execution;
         this.options = options;
+        isMaskedByReplicas = execution.tryRequireMasking();
         keyspace = Objects.requireNonNullElse(RedisKeys.findKeyspace(Glob.findLiteralPrefix(options.pattern())), "");
         if (keyspace.isEmpty()) {
             execution.getPrincipal().checkAnyRight();
@@ -107,7 +109,7 @@ final class KeyListing {
                 .listPartitions(execution.getSession(), keyspace, start, limit, execution.handleWith(step)));
     }
 
-    /** A hash is read once more, because its header may have expired all of its fields. */
+    /** Below feature level 6, a hash is read once more, because its header may have expired all of its fields. */
     private void addMatches(PartitionSlice slice, Runnable continuation) {
         var hashKeys = new ArrayList<byte[]>();
         for (PartitionSlice.Partition partition : slice.partitions()) {
@@ -121,6 +123,8 @@ final class KeyListing {
             }
             if (!PartitionHeader.isFieldKey(key)) {
                 addMatch(redisKey, "STRING");
+            } else if (isMaskedByReplicas) {
+                addMatch(redisKey, "HASH");
             } else if (options.matchesType("HASH")) {
                 hashKeys.add(redisKey);
             }

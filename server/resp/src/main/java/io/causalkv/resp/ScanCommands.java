@@ -5,6 +5,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.wire.Request;
 import io.causalkv.server.security.Right;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -66,14 +67,26 @@ final class ScanCommands {
         }
 
         void scanNextRange() {
-            if (ranges.hasNext()) {
-                findFirstItem(new FieldScanner(execution), ranges.next(), 1);
-            } else {
+            if (!ranges.hasNext()) {
                 continuation.accept(items);
+            } else if (execution.tryRequireMasking()) {
+                execution
+                        .getEngine()
+                        .scanRange(
+                                execution.getSession(),
+                                ranges.next(),
+                                1,
+                                Request.ScanMode.FIRST_FIELD,
+                                execution.handleWith(page -> {
+                                    items.addAll(page.items());
+                                    execution.submitStep(this::scanNextRange);
+                                }));
+            } else {
+                findFirstItem(new FieldScanner(execution), ranges.next(), 1);
             }
         }
 
-        /** The limit doubles with each empty page, since a hash may start with many expired fields. */
+        /** Runs below feature level 6. The limit doubles with each empty page, since a hash may start with many expired fields. */
         private void findFirstItem(FieldScanner scanner, KeyRange range, int limit) {
             scanner.scanPage(range, limit, page -> {
                 KeyRange remainingRange = page.remainingRange();

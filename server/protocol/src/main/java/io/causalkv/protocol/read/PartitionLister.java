@@ -17,8 +17,11 @@ import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists the partitions of one shard. The result is a causal read of each partition, and no snapshot of them all.
  *
- * <p>A partition whose stored rows decide whether it has an item is answered here. One that has unsettled writes, or more
- * tombstones than fit the page, is reported as undetermined, and the client scans it.
+ * <p>A partition whose stored rows decide whether it has an item is answered here. One that has unsettled writes, a masked
+ * first field, or more tombstones than fit the page, is reported as undetermined, and the client scans it.
  */
 public final class PartitionLister {
     /** As the mask of {@link ReadPrecondition#findMissingWrites}, matches every locator. */
@@ -37,10 +40,18 @@ public final class PartitionLister {
     private final ReadAdmission admission;
     private final ContextCompactor compactor;
 
+    /** The attempts that are reading the store. */
+    private final List<Attempt> readingAttempts = new ArrayList<>();
+
     public PartitionLister(LocalNode node, ReadAdmission admission, ContextCompactor compactor) {
         this.node = node;
         this.admission = admission;
         this.compactor = compactor;
+        node.state().getRowWatchers().addListener(row -> {
+            for (int index = 0; index < readingAttempts.size(); index++) {
+                readingAttempts.get(index).handleMergedRow(row);
+            }
+        });
     }
 
     public void handleListing(Request.ListPartitions request, Consumer<Reply> onReply) {
@@ -64,6 +75,9 @@ public final class PartitionLister {
         private final Key start;
         private final String keyspace;
         private final LocatorRanges ranges;
+
+        /** The partitions whose masks have changed during the read, or in which a sweep may have deleted fields. */
+        private final Set<Key> changedPartitions = new HashSet<>();
 
         Attempt(Request.ListPartitions request, Consumer<Reply> onReply) {
             this.request = request;
@@ -122,7 +136,10 @@ public final class PartitionLister {
             long viewTimestamp = Math.max(frontierTimestamp, request.context().getTimestamp());
             Predicate<Row> isItem = row -> row.isLive(viewTimestamp) && !PartitionHeader.isReservedKey(row.key());
             List<Key> unsettledKeys = listUnsettledKeys(replica, locators);
-            node.host().store().scanKeys(locators, start, request.limit(), isItem, page -> {
+            changedPartitions.clear();
+            readingAttempts.add(this);
+            BiConsumer<VersionStore.RowPage, Set<Key>> finishPage = (page, maskedPartitions) -> {
+                readingAttempts.remove(this);
                 admission.endDiskRead(request);
                 if (replica.isReplaced() || node.state().getDamageCount() != damageCount) {
                     run();
@@ -135,8 +152,34 @@ public final class PartitionLister {
                     result.observeState(row);
                 }
                 Context context = result.toContext(compactor).uniteWith(Context.of(epoch, 0));
+                unsettledKeys.addAll(maskedPartitions);
+                page.rows().stream()
+                        .map(Row::key)
+                        .filter(key -> PartitionHeader.isFieldKey(key) && changedPartitions.contains(key.toPartition()))
+                        .forEach(unsettledKeys::add);
                 onReply.accept(new Reply.Partitions(request.id(), context, mergePage(page, isItem, unsettledKeys), 0));
-            });
+            };
+            node.host()
+                    .store()
+                    .scanKeys(
+                            locators,
+                            start,
+                            request.limit(),
+                            isItem,
+                            page -> FirstFieldCheck.findMaskedPartitions(
+                                    node,
+                                    page.rows().stream().filter(isItem).toList(),
+                                    viewTimestamp,
+                                    maskedPartitions -> finishPage.accept(page, maskedPartitions)));
+        }
+
+        private void handleMergedRow(Row row) {
+            Key key = row.key();
+            if (ranges.contains(key.getLocator())
+                    && (PartitionHeader.isReservedKey(key)
+                            || (row.isTombstone() && row.version().isResult()))) {
+                changedPartitions.add(key.toPartition());
+            }
         }
 
         private List<Key> listUnsettledKeys(Replica replica, LocatorSet locators) {

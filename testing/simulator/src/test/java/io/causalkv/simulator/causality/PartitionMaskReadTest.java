@@ -1,0 +1,182 @@
+package io.causalkv.simulator.causality;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static io.causalkv.simulator.support.HashCluster.ALL_ITEMS;
+import static io.causalkv.simulator.support.HashCluster.listNames;
+import static io.causalkv.simulator.support.HashCluster.toField;
+import static io.causalkv.simulator.support.TransactionCluster.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.ReadValidity;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.wire.PartitionSlice;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.core.wire.Request.ReadMode;
+import io.causalkv.core.wire.Request.ScanMode;
+import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.simulator.scenario.Fault;
+import io.causalkv.simulator.scenario.Scope;
+import io.causalkv.simulator.support.HashCluster;
+import io.causalkv.simulator.support.ScriptedCluster;
+import io.causalkv.simulator.support.TransactionCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Every replica applies a partition's header and tombstone to gets, scans and listings. */
+final class PartitionMaskReadTest {
+    private HashCluster hash = new HashCluster(ProtocolConfig.DEFAULT);
+
+    @Test
+    void hidesExpiredFieldsFromEveryRead() {
+        long expiry = getTime() + 2 * SECOND;
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "a", "b"), expiry);
+        hash.cluster.runFor(SECOND);
+        assertThat(listPartitions()).extracting(PartitionSlice.Partition::key).containsExactly(toField("a"));
+        hash.cluster.runFor(2 * SECOND);
+
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            Reply.Value value = hash.getField(nodeId, Context.EMPTY, "a", ReadMode.LATEST);
+            assertThat(value.value()).isNull();
+            assertThat(value.context().getTimestamp()).isGreaterThanOrEqualTo(expiry);
+            assertThat(hash.readHash(nodeId, Context.EMPTY)).isEmpty();
+            Reply.Page page =
+                    hash.scanPage(nodeId, Context.EMPTY, new KeyRange(KEY, toField("b")), 10, ScanMode.MASKED);
+            assertThat(page.items()).isEmpty();
+            assertThat(page.context().getTimestamp()).isGreaterThanOrEqualTo(expiry);
+        }
+        assertThat(listPartitions()).noneMatch(PartitionSlice.Partition::hasItem);
+        assertThat(listNames(hash.scanPage(1, Context.EMPTY, new KeyRange(KEY, toField("b")), 10, ScanMode.UNMASKED)))
+                .containsExactly("a");
+        assertThat(hash.readHash(2, hash.putFields(1, Context.EMPTY, "c"))).containsExactly("c");
+    }
+
+    @Test
+    void partitionTombstoneDeletesOlderFieldsAndTheirExpiry() {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "a", "b"), getTime() + 2 * SECOND);
+        Request.Write batch = hash.createWrite(context, List.of("c"), List.of(KEY, HashCluster.TOMBSTONE_KEY));
+        context = hash.cluster.sendWrite(2, batch);
+
+        for (long delayMicros : new long[] {0, 4 * SECOND}) {
+            hash.cluster.runFor(delayMicros);
+            assertThat(hash.readHash(1, context)).containsExactly("c");
+            for (String name : List.of("a", "unwritten")) {
+                Reply.Value value = hash.getField(1, context, name, ReadMode.LATEST);
+                assertThat(value.value()).isNull();
+                assertThat(value.version()).isEqualTo(batch.version());
+            }
+        }
+    }
+
+    @Test
+    void cachedFieldIsInvalidAfterDeletion() {
+        hash.putFields(1, Context.EMPTY, "a", "b");
+        hash.cluster.runFor(SECOND);
+        Context deletion = hash.deleteHash(1, Context.EMPTY);
+        Reply.Value beforeDeletion = hash.getField(1, Context.EMPTY, "a", ReadMode.CACHE_REFRESH);
+        assertThat(beforeDeletion.value()).isNotNull();
+        assertThat(isValid(beforeDeletion, deletion)).isFalse();
+    }
+
+    @Test
+    void cachedFieldIsInvalidFromExpiry() {
+        long expiry = getTime() + 2 * SECOND;
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "a"), expiry);
+        Reply.Value beforeExpiry = hash.getField(1, Context.EMPTY, "a", ReadMode.CACHE_REFRESH);
+        while (getTime() < expiry + SECOND) {
+            Reply.Value value = hash.getField(1, Context.EMPTY, "a", ReadMode.CACHE_REFRESH);
+            beforeExpiry = value.value() == null ? beforeExpiry : value;
+            hash.cluster.runFor(10 * MILLISECOND);
+        }
+        assertThat(beforeExpiry.value()).isNotNull();
+        assertThat(beforeExpiry.validUntil()).isLessThan(expiry);
+    }
+
+    @Test
+    void refusesFieldWhoseHeaderIsMissing() {
+        Context context = hash.putFields(2, Context.EMPTY, "a");
+        hash.cluster.runFor(SECOND);
+        hash.cluster.injectFault(Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.BOTH), SECOND, 2);
+        context = hash.setExpiry(context, getTime() + 60 * SECOND);
+
+        TransactionCluster.assertRefusal(
+                hash.cluster.sendRequest(2, new Request.Get(0, toField("a"), context, ReadMode.LATEST, true)),
+                ErrorCode.REPLICA_BEHIND);
+    }
+
+    @Test
+    void findsFirstFieldOfChangingHashBehindTombstones() {
+        for (int batch = 0; batch < 12; batch++) {
+            int offset = 1000 * batch;
+            List<Key> keys = IntStream.range(offset, offset + 1000)
+                    .mapToObj(number -> toField("m" + number))
+                    .toList();
+            hash.cluster.sendWrite(1, hash.createWrite(Context.EMPTY, List.of(), keys));
+        }
+        Context context = hash.putFields(1, Context.EMPTY, "z");
+        hash.cluster.runFor(2 * SECOND);
+
+        String name = "z";
+        for (int round = 0; round < 12; round++) {
+            String nextName = (round % 2 == 0 ? "a" : "z") + round;
+            Request.Write move = hash.createWrite(context, List.of(nextName), List.of(toField(name)));
+            var reply = hash.cluster.startRequest(1, move);
+            assertThat(listNames(hash.scanPage(2, context, ALL_ITEMS, 1, ScanMode.FIRST_FIELD)))
+                    .singleElement()
+                    .isIn(name, nextName);
+            context = ((Reply.Done) hash.cluster.awaitReply(reply)).context();
+            name = nextName;
+            hash.cluster.runFor(round * 70L * MILLISECOND);
+        }
+        Reply.Page page = hash.scanPage(2, hash.deleteField(1, context, name), ALL_ITEMS, 1, ScanMode.FIRST_FIELD);
+        assertThat(page.items()).isEmpty();
+        assertThat(page.nextSortKey()).isNull();
+    }
+
+    @Test
+    void firstFieldHasExpiryOfItsSnapshot() {
+        Context context = hash.putFields(1, Context.EMPTY, "a", "b");
+        assertThat(hash.scanPage(2, context, ALL_ITEMS, 1, ScanMode.FIRST_FIELD).items())
+                .extracting(Reply.Item::expiry)
+                .containsExactly(Versioned.NO_EXPIRY);
+        long expiry = getTime() + 60 * SECOND;
+        context = hash.setExpiry(context, expiry);
+        assertThat(hash.scanPage(2, context, ALL_ITEMS, 1, ScanMode.FIRST_FIELD).items())
+                .extracting(Reply.Item::expiry)
+                .containsExactly(expiry);
+    }
+
+    @Test
+    void masksNothingBelowLevel6() {
+        ClusterMap map = ScriptedCluster.MAP;
+        hash = new HashCluster(new TransactionCluster(
+                map.withProperties(map.getProperties().withFeatureLevel(5)), ProtocolConfig.DEFAULT));
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "a"), getTime() + 2 * SECOND);
+        hash.cluster.runFor(4 * SECOND);
+
+        assertThat(hash.getField(1, Context.EMPTY, "a", ReadMode.LATEST).value())
+                .isNotNull();
+        assertThat(hash.readHash(1, Context.EMPTY)).hasSize(2).startsWith("a");
+    }
+
+    private long getTime() {
+        return hash.cluster.nodes.getClusterTimeMicros();
+    }
+
+    private List<PartitionSlice.Partition> listPartitions() {
+        var request = new Request.ListPartitions(0, KEY, KEY, KEY.getLocator(), 10, Context.EMPTY, false);
+        return ((Reply.Partitions) hash.cluster.sendRequest(1, request)).slice().partitions();
+    }
+
+    private static boolean isValid(Reply.Value cached, Context context) {
+        return new ReadValidity(cached.context(), cached.validUntil(), 0, cached.cappedValidity())
+                .holdsForKey(context.uniteWith(cached.context()), toField("a").getLocator());
+    }
+}
