@@ -15,6 +15,9 @@ public record Expiration(long micros, boolean isRelative) {
     /** About 290,000 years, so that the sum with the cluster time fits 63 bits of microseconds. */
     public static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(106_000_000);
 
+    /** The time to live of a put counts from when it must have reached its node: its expected arrival, plus at least this. */
+    public static final long MIN_ARRIVAL_MARGIN_MICROS = 20_000;
+
     public Expiration {
         if (micros <= 0 || (isRelative && micros > TimeUnit.MICROSECONDS.convert(MAX_TIME_TO_LIVE))) {
             throw new IllegalArgumentException("an expiration of micros=" + micros + " is out of range");

@@ -33,6 +33,7 @@ final class Dispatcher {
     final HedgePolicy hedges = new HedgePolicy();
     final TokenKeyFetcher tokenKeys = new TokenKeyFetcher();
     final ReadCache cache = new ReadCache(this);
+    final ArrivalMargin arrivalMargin;
     final SeedDiscovery discovery;
 
     /** Counts the calls of the application. */
@@ -69,6 +70,7 @@ final class Dispatcher {
         this.host = host;
         callQuota = new OperationQuota(config.maxOperations());
         partQuota = new OperationQuota(Math.max(config.maxOperations(), EngineConfig.DEFAULT.maxOperations()));
+        arrivalMargin = new ArrivalMargin(config.timeoutMicros());
         discovery = new SeedDiscovery(this);
         lastTickMicros = host.getMonotonicMicros();
         view = new ClusterView(lastTickMicros);

@@ -92,6 +92,10 @@ abstract class Operation {
     private @Nullable NodeLink shedLink;
 
     private boolean refusedPermanently;
+
+    /** The failure that waits for {@link #getEarliestFailureMicros}. No further attempt is sent. */
+    private @Nullable Failure delayedFailure;
+
     private long backoffMicros = MIN_BACKOFF_MICROS;
 
     Operation(Dispatcher dispatcher, Key key) {
@@ -168,8 +172,21 @@ abstract class Operation {
         return 0;
     }
 
+    /** Returns the monotonic time, at most the deadline, before which a failure is not reported. */
+    long getEarliestFailureMicros() {
+        return Long.MIN_VALUE;
+    }
+
+    /** Called before {@link #createRequest}. */
+    void prepareAttempt(Attempt attempt) {}
+
     /** Called for each failed attempt; {@code mayHaveRun} is false if it certainly had no effect. */
     void recordAttemptFailure(ErrorCode code, boolean mayHaveRun) {}
+
+    /** Sends no further attempt. Only {@link #recordAttemptFailure} may call it. */
+    final void stopRetries() {
+        refusedPermanently = true;
+    }
 
     final boolean hasAttemptInFlight() {
         return latestAttempt != null;
@@ -208,7 +225,9 @@ abstract class Operation {
             return;
         }
         dispatcher.counters.timerCount++;
-        if (queueLink != null) {
+        if (delayedFailure != null) {
+            failOperation(delayedFailure.code(), delayedFailure.message());
+        } else if (queueLink != null) {
             QueuePolicy.handleTimer(this, queueLink, nowMicros);
         } else if (nowMicros >= deadlineMicros) {
             if (isInGracePeriod(nowMicros)) {
@@ -327,7 +346,8 @@ abstract class Operation {
             failWithLastCause();
         } else if (nowMicros >= deadlineMicros) {
             setTimer(deadlineMicros);
-        } else if (code == ErrorCode.TOO_MANY_DEPENDENCIES) {
+        } else if (code == ErrorCode.TOO_MANY_DEPENDENCIES || code == ErrorCode.DEADLINE_PASSED) {
+            // Another replica would refuse it too. The frontier advances meanwhile, and a ping corrects the time.
             triedMask = 0;
             startBackoff(nowMicros);
         } else if (code == ErrorCode.OVERLOADED && attempt.link.isAvailable()) {
@@ -339,6 +359,14 @@ abstract class Operation {
     }
 
     final void failOperation(ErrorCode code, String message) {
+        long earliestMicros = getEarliestFailureMicros();
+        if (dispatcher.host.getMonotonicMicros() < earliestMicros && dispatcher.getTerminalFailure() == null) {
+            QueuePolicy.leaveQueue(this);
+            delayedFailure = new Failure(code, message);
+            refusedPermanently = true;
+            setTimer(earliestMicros);
+            return;
+        }
         deactivateOperation();
         dispatcher.outcomeNodeId = failedNodeId;
         reportFailure(code, message);
@@ -365,6 +393,7 @@ abstract class Operation {
         var attempt = new Attempt(this, link, nowMicros, expectedMicros);
         attempt.lastResort = lastResort;
         dispatcher.registerAttempt(attempt);
+        prepareAttempt(attempt);
         Request request = createRequest(attempt.id, lastResort, nowMicros);
         dispatcher.counters.hedgeCount += latestAttempt == null ? 0 : 1;
         attempt.previous = latestAttempt;

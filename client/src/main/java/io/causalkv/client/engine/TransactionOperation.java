@@ -4,21 +4,27 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.core.wire.AttemptBounds;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 
 /**
  * Runs a transaction for a session. It is never hedged. An attempt that may have run is repeated only if the transaction
- * has a receipt or changes nothing.
+ * has a receipt or changes nothing. From feature level 6, each attempt that writes has a deadline, and a failure is reported only once
+ * no attempt can start to run any more.
  */
 final class TransactionOperation extends Operation {
     /** Forwarding to the leader, and two round trips each for the partition's current decision and for this one. */
     private static final int MAX_ROUND_TRIP_COUNT = 5;
+
+    /** How long after it is sent an attempt may be evaluated, unless it is expected to take more than half of that. */
+    private static final long MIN_ATTEMPT_LIFETIME_MICROS = 2_000_000;
 
     private final SessionState session;
     private final Transaction transaction;
@@ -26,6 +32,16 @@ final class TransactionOperation extends Operation {
     private final Callback<TransactionOutcome> callback;
     private Context context = Context.EMPTY;
     private boolean mayHaveRun;
+    private AttemptBounds bounds = AttemptBounds.NONE;
+
+    /** The monotonic time of the latest attempt's deadline. */
+    private long attemptEndMicros = Long.MIN_VALUE;
+
+    /** As {@link #attemptEndMicros}, for the attempts that have failed and may still run. */
+    private long failedAttemptEndMicros = Long.MIN_VALUE;
+
+    /** The latest deadline of those attempts, in cluster time. */
+    private long failedAttemptDeadlineMicros;
 
     TransactionOperation(
             Dispatcher dispatcher,
@@ -97,16 +113,44 @@ final class TransactionOperation extends Operation {
     }
 
     @Override
+    long getEarliestFailureMicros() {
+        return Math.max(failedAttemptEndMicros, hasAttemptInFlight() ? attemptEndMicros : Long.MIN_VALUE);
+    }
+
+    @Override
+    void prepareAttempt(Attempt attempt) {
+        if (transaction.isReadOnly() || !FeatureLevels.hasLevel6(dispatcher.getMap())) {
+            return;
+        }
+        long nowMicros = attempt.sentMicros;
+        long timeMicros = Math.max(dispatcher.view.getClusterTime(nowMicros), session.getMaxTimestamp());
+        attemptEndMicros =
+                Math.min(deadlineMicros, nowMicros + Math.max(MIN_ATTEMPT_LIFETIME_MICROS, 2 * attempt.expectedMicros));
+        long callStartMicros = mayHaveRun ? bounds.callStartMicros() : timeMicros;
+        bounds = new AttemptBounds(
+                session.getVersionFloor(),
+                timeMicros + attemptEndMicros - nowMicros,
+                transaction.receipt() == null ? 0 : callStartMicros);
+    }
+
+    @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
         context = session.getContext();
         dispatcher.recordValueSize(key.getLocator(), byteCount);
         long startMicros = session.isStable() ? SessionState.NOT_STARTED : session.getStartMicros();
-        return new Request.Transact(id, transaction, context, startMicros);
+        return new Request.Transact(id, transaction, context, startMicros, bounds);
     }
 
     @Override
     void recordAttemptFailure(ErrorCode code, boolean attemptMayHaveRun) {
-        mayHaveRun |= attemptMayHaveRun;
+        if (attemptMayHaveRun) {
+            mayHaveRun = true;
+            failedAttemptEndMicros = Math.max(failedAttemptEndMicros, attemptEndMicros);
+            failedAttemptDeadlineMicros = Math.max(failedAttemptDeadlineMicros, bounds.deadlineMicros());
+        } else if (code == ErrorCode.WRITE_CONFLICT && mayHaveRun) {
+            // The receipt of an earlier attempt may be gone, and no later attempt could tell.
+            stopRetries();
+        }
         CompactOperation.compactIfRefused(this, session, code);
     }
 
@@ -125,6 +169,10 @@ final class TransactionOperation extends Operation {
     @Override
     void reportFailure(ErrorCode code, String message) {
         boolean isIndeterminate = (mayHaveRun || hasAttemptInFlight()) && !transaction.isReadOnly();
+        if (isIndeterminate) {
+            session.raiseVersionFloor(
+                    Math.max(failedAttemptDeadlineMicros, hasAttemptInFlight() ? bounds.deadlineMicros() : 0));
+        }
         callback.handleFailure(new Failure(code, message, null, isIndeterminate));
     }
 }

@@ -12,6 +12,7 @@ import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
@@ -45,6 +46,15 @@ final class WriteOperation extends Operation {
 
     private boolean isImport;
     private boolean mayBeStored;
+
+    /** How long the next attempt is expected to take to reach its node, at most. */
+    private long transitMicros;
+
+    /** The {@link ArrivalMargin} of the items. */
+    private long marginMicros;
+
+    /** The cluster time from which the items' times to live count, minus the monotonic time of their creation; null if they have none. */
+    private @Nullable Long countOffsetMicros;
 
     WriteOperation(Dispatcher dispatcher, SessionState session, Mutation mutation, Callback<Version> callback) {
         this(dispatcher, session, List.of(mutation), callback);
@@ -157,9 +167,20 @@ final class WriteOperation extends Operation {
         return LOG_MICROS + byteCount / BYTES_PER_MICROSECOND;
     }
 
+    /** A whole round trip also allows for a node whose time is ahead of the one that the client has sampled. */
+    @Override
+    void prepareAttempt(Attempt attempt) {
+        NodeLink link = attempt.link;
+        transitMicros = link.getHandshakeMicros()
+                + link.getRoundTripMicros()
+                + link.getDelayMicros()
+                + byteCount / BYTES_PER_MICROSECOND;
+    }
+
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
-        if (items.isEmpty() || !(isImport || isIndeterminate())) {
+        boolean isRepetition = !items.isEmpty() && (isImport || isIndeterminate());
+        if (!isRepetition) {
             context = session.getContext();
             long timeMicros = session.computeVersionTime(dispatcher.view.getClusterTime(nowMicros), context);
             var version = new Version(timeMicros, dispatcher.host.getRandom().nextLong());
@@ -167,14 +188,41 @@ final class WriteOperation extends Operation {
                 long versionId = FixedWriteTime.computeVersionId(createItems(version, timeMicros));
                 items = createItems(new Version(timeMicros, versionId), timeMicros);
             } else {
-                items = createItems(version, dispatcher.view.getMaxClusterTime(nowMicros));
+                items = createItems(version, startTimeToLive(nowMicros));
             }
         }
         for (int index = 0; index < mutations.size(); index++) {
             Mutation mutation = mutations.get(index);
             dispatcher.recordValueSize(mutation.key().getLocator(), getValueSize(mutation));
         }
-        return new Request.Write(id, items, context, !isImport && getVersion().timestamp() <= context.getMaxPosition());
+        // A repetition keeps the expiry, so its deadline only proves that the client's time was right.
+        long arrivalDeadlineMicros =
+                countOffsetMicros == null ? 0 : nowMicros + countOffsetMicros + (isRepetition ? transitMicros : 0);
+        boolean isBackdated = !isImport && getVersion().timestamp() <= context.getMaxPosition();
+        return new Request.Write(id, items, context, isBackdated, arrivalDeadlineMicros);
+    }
+
+    /**
+     * Returns the cluster time from which a time to live counts. The client's upper bound is wrong after a suspension of its machine, so
+     * from feature level 6 the node checks that this time has not passed.
+     */
+    private long startTimeToLive(long nowMicros) {
+        long timeMicros = dispatcher.view.getMaxClusterTime(nowMicros);
+        if (!hasTimeToLive() || !FeatureLevels.hasLevel6(dispatcher.getMap())) {
+            return timeMicros;
+        }
+        marginMicros = dispatcher.arrivalMargin.getMarginMicros(nowMicros);
+        countOffsetMicros = timeMicros + transitMicros + marginMicros - nowMicros;
+        return nowMicros + countOffsetMicros;
+    }
+
+    private boolean hasTimeToLive() {
+        for (int index = 0; index < mutations.size(); index++) {
+            if (mutations.get(index).expiration().isRelative()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<WriteItem> createItems(Version version, long clusterTimeMicros) {
@@ -197,6 +245,9 @@ final class WriteOperation extends Operation {
     @Override
     void recordAttemptFailure(ErrorCode code, boolean mayHaveRun) {
         mayBeStored |= mayHaveRun;
+        if (code == ErrorCode.DEADLINE_PASSED && !mayBeStored) {
+            dispatcher.arrivalMargin.recordRefusal(marginMicros, dispatcher.host.getMonotonicMicros());
+        }
         CompactOperation.compactIfRefused(this, session, code);
     }
 

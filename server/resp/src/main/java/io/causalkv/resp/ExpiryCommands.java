@@ -37,7 +37,13 @@ final class ExpiryCommands {
                 items -> execution.queryTime(
                         form.isAbsolute(),
                         time -> execution.finishWith(form.createReply(
-                                items.stream().mapToLong(ReadResult::expiry).findFirst(), time))));
+                                items.stream().mapToLong(ReadResult::expiry).findFirst(), addArrivalMargin(time)))));
+    }
+
+    /** The time to live of a put begins slightly after its reply, and TTL must not exceed what the client has set. */
+    private static ClusterTime addArrivalMargin(ClusterTime time) {
+        return new ClusterTime(
+                time.wallOffsetMicros(), () -> time.clock().getAsLong() + Expiration.MIN_ARRIVAL_MARGIN_MICROS);
     }
 
     /** Plans EXPIRE, PEXPIRE, EXPIREAT or PEXPIREAT. */

@@ -4,7 +4,6 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
-import io.causalkv.core.Locator;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.PartitionMask;
 import io.causalkv.core.Version;
@@ -29,9 +28,13 @@ import io.causalkv.protocol.read.PartitionLoader;
 import io.causalkv.protocol.request.AcceptedLossMarker;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.request.RequestWeight;
+import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
+import io.causalkv.protocol.state.UnsettledWrite;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -323,11 +326,19 @@ final class Cycle {
                         true);
     }
 
-    /** A reader of {@code items} cannot miss an older write of their keys, and {@code context} includes that write's own past. */
-    private static Context removeReplacedDots(Context context, List<WriteItem> items) {
-        long partition = Locator.toPartition(items.getFirst().key().getLocator());
-        return context.removeDotsIf(dot -> dot.hasDigest()
-                && Locator.toPartition(dot.locator()) == partition
-                && items.stream().anyMatch(item -> dot.namesKey(item.key())));
+    /**
+     * A reader of {@code items} cannot miss an older write of their keys, and {@code context} includes that write's own past. Only the
+     * write itself shows its key, because a dot does not tell two partitions with one hash apart.
+     */
+    private Context removeReplacedDots(Context context, List<WriteItem> items) {
+        return context.removeDotsIf(dot -> {
+            OriginStream stream = dot.hasDigest() ? replica.findStream(dot.origin()) : null;
+            UnsettledWrite write = stream == null ? null : stream.findWrite(dot.position());
+            return write != null
+                    && write.toDot().equals(dot)
+                    && Collections.binarySearch(
+                                    items, write.getEntry().items().getFirst(), Comparator.comparing(WriteItem::key))
+                            >= 0;
+        });
     }
 }

@@ -181,6 +181,21 @@ class TransactionServiceTest {
     }
 
     @Test
+    void keepsADependencyOnAnotherPartitionWithTheSameHash() {
+        Key counter = Key.of("k", "item10338");
+        Key other = Key.of("k", "item18186");
+        assertThat(other.getLocator()).isEqualTo(counter.getLocator());
+        int nodeId = cluster.nodes.getReplicas(counter).getFirst().getId();
+        cluster.getLatest(nodeId, counter);
+        Context session = cluster.sendWrite(nodeId, cluster.createWrite(other, "cause"));
+
+        cluster.sendRequest(nodeId, new Request.Transact(0, Transaction.of(new Step.Add(counter, 1)), session));
+
+        var result = (Entry.Write) cluster.listResults(nodeId).getFirst().entry();
+        assertThat(result.dependencies().getDots()).isNotEmpty().containsAll(session.getDots());
+    }
+
+    @Test
     void refusesASessionWhoseLimitsWouldHideTheResult() {
         cluster.injectFault(NodeAction.POWER_LOSS, 60 * SECOND, 3, 4);
         cluster.runFor(3 * SECOND);
