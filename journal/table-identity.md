@@ -27,7 +27,18 @@ truncation only the missing keys. Three tests of `StoreDamageTest` asserted thos
 
 A session id looks like one base-36 number. It is two, of which the second has 62 bits. With the wrong decoding every salvaged table failed RocksDB's check.
 
-## Not covered
+## Blocks of another table
 
-A file is checked when it is opened. Blocks of another table that are written into an open file, or into the middle of a closed one, are
-accepted if their positions and sizes match. RocksDB's format 6 mixes the file's identity into each block's checksum, but `storage.table` reads only format 5.
+In format 5 a block's checksum depends on neither its file nor its offset, so blocks of another table that are written into a file pass if their positions and sizes match.
+From feature level 6 the store writes format 6, and `storage.table` reads and salvages both.
+
+The salvage needs the file's random base, which only the footer states. If the footer is damaged, it tries none (format 5), the footer's field, and the base that the first block's checksum implies, and takes the first under which a block of the tail is valid.
+Without a tail, two consecutive blocks must imply the same base. The table's id is then unknown, so its whole range is refused in any case.
+
+| option | result |
+| --- | --- |
+| format 6 at every level | Rejected: release 0.4.0 reads such a table only through RocksDB, and its salvage would drop every block |
+| reopen the store at `topology upgrade` | Rejected: it ends all cursors and snapshots |
+| **RocksDB's `SetOptions`, and a marker file for the next start** | Chosen. The Java builder has no key for it, so the options object is created by reflection |
+
+Tables from before level 6 are not rewritten, which would read and write every store once.

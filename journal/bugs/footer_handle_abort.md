@@ -6,7 +6,6 @@
   compares it with the file.
 - **Fix:** Before a store is opened or rebuilt, and before a table is examined for damage, `TableFooter` checks the handles.
   If one ends beyond the file, it erases the magic number. RocksDB then reports the table, which is salvaged as usual.
-- **What remains:** If the damage occurs while the node runs, and RocksDB opens that table afterwards, the process can
-  still abort once. The next start repairs the table.
+- **What remains:** See [damaged_footer_aborts_running_node](damaged_footer_aborts_running_node.md).
 - **Cost:** One direct read for each table whenever the store is opened. Not measured.
 - **Test:** `StoreDamageTest.repairsAFooterWithAHandleBeyondTheFile`.

@@ -7,6 +7,7 @@ import io.causalkv.core.Locator;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.storage.engine.RangeFileWriter;
+import io.causalkv.storage.table.TableFormat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,11 @@ public final class SegmentWriter implements Closeable {
         ObjectSink openSink(String region) throws IOException;
 
         Path createScratchPath() throws IOException;
+
+        /** Returns the format of the files, which a restore links into its stores. */
+        default int getTableVersion() {
+            return TableFormat.LEVEL_5_VERSION;
+        }
     }
 
     private final Environment environment;
@@ -65,7 +71,7 @@ public final class SegmentWriter implements Closeable {
             this.region = region;
             path = environment.createScratchPath();
             scratchFiles.add(path);
-            writer = new RangeFileWriter(path);
+            writer = new RangeFileWriter(path, environment.getTableVersion());
         }
 
         void addRow(Row row, String keyspace) throws IOException {

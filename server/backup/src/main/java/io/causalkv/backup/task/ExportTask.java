@@ -10,6 +10,7 @@ import io.causalkv.protocol.backup.ExportResult;
 import io.causalkv.protocol.backup.ShardExport;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.server.NodeContext;
+import io.causalkv.storage.table.TableFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -144,6 +145,11 @@ final class ExportTask {
                 repository.checkStore(region, repositoryId);
             }
             return repository.getStore(region);
+        }
+
+        @Override
+        public int getTableVersion() {
+            return TableFormat.selectVersion(node.getMap());
         }
 
         @Override

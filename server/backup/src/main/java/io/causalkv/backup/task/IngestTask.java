@@ -17,6 +17,7 @@ import io.causalkv.protocol.model.HeldEntry;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.server.NodeContext;
 import io.causalkv.storage.engine.RangeFileWriter;
+import io.causalkv.storage.table.TableFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,7 +168,7 @@ final class IngestTask {
     private @Nullable Path copySelectedRows(SegmentReader reader, DataFile file, Predicate<Key> isSelected)
             throws IOException {
         Path copy = node.getStore().createScratchPath();
-        try (var writer = new RangeFileWriter(copy)) {
+        try (var writer = new RangeFileWriter(copy, TableFormat.selectVersion(node.getMap()))) {
             reader.readRows(file, row -> {
                 if (isSelected.test(row.key())) {
                     writer.addRow(row);

@@ -24,6 +24,9 @@ public interface RangeFileStore {
     /** Hints whether the node is copying whole shards. A store that is given true may use a format of feature level 5. */
     default void setCopying(boolean value) {}
 
+    /** Lets the store write its files in the formats of feature level 6, from soon after the call. */
+    default void enableLevel6() {}
+
     /** Creates an empty file for the bytes of another store's {@link OutgoingFile}. */
     IncomingFile createFile();
 

@@ -54,7 +54,7 @@ public final class RangeExporter {
      * exporter. After an exception the caller must delete the file.
      */
     public RangeExport writeFile(Path file, long maxRowBytes, BooleanSupplier isCancelled) throws IOException {
-        try (var writer = new RangeFileWriter(file)) {
+        try (var writer = new RangeFileWriter(file, database.getTableVersion())) {
             while (source.computeResult(current -> copyNextRows(current, writer, maxRowBytes))) {
                 if (isCancelled.getAsBoolean()) {
                     throw new IOException("the export to " + file + " was cancelled");

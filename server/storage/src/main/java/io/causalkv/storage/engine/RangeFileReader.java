@@ -4,6 +4,7 @@ import io.causalkv.core.Key;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.storage.io.CorruptStorageException;
 import io.causalkv.storage.table.TableFooter;
+import io.causalkv.storage.table.TableFormat;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -40,7 +41,7 @@ public final class RangeFileReader implements AutoCloseable {
             throw new CorruptStorageException("the footer of the range file " + file + " is damaged");
         }
         this.file = file;
-        options = DatabaseOptions.createRangeFileOptions();
+        options = DatabaseOptions.createRangeFileOptions(TableFormat.LEVEL_6_VERSION);
         reader = new SstFileReader(options);
         try {
             reader.open(file.toString());

@@ -17,11 +17,11 @@ public final class RangeFileWriter implements AutoCloseable {
     private final SstFileWriter writer;
     private final RangeFileSummary summary = new RangeFileSummary();
 
-    /** The first row creates or overwrites {@code file}. */
-    public RangeFileWriter(Path file) throws IOException {
+    /** The first row creates or overwrites {@code file}. {@code tableVersion} is one of {@link io.causalkv.storage.table.TableFormat}. */
+    public RangeFileWriter(Path file, int tableVersion) throws IOException {
         Database.loadLibrary();
         this.file = file;
-        options = DatabaseOptions.createRangeFileOptions();
+        options = DatabaseOptions.createRangeFileOptions(tableVersion);
         fileOptions = new EnvOptions();
         writer = new SstFileWriter(fileOptions, options);
     }

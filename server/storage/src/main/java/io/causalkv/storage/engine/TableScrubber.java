@@ -71,7 +71,7 @@ public final class TableScrubber {
         if (TableFooter.isOutOfBounds(file)) {
             throw new CorruptStorageException("a handle in the footer ends beyond the file");
         }
-        try (var options = new DatabaseOptions(config, false);
+        try (var options = new DatabaseOptions(config);
                 var reader = new SstFileReader(options.getOptions())) {
             reader.open(file.toString());
             reader.verifyChecksum();

@@ -1,6 +1,7 @@
 package io.causalkv.storage.engine;
 
 import io.causalkv.core.Versioned;
+import io.causalkv.storage.table.TableFooter;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
@@ -105,7 +106,7 @@ public final class VerifiedRangeFile {
         }
         Path table = Path.of(tables.getFirst() + ".index-" + tables.size());
         tables.add(table);
-        try (Options options = DatabaseOptions.createRangeFileOptions();
+        try (Options options = DatabaseOptions.createRangeFileOptions(TableFooter.readVersion(tables.getFirst()));
                 var fileOptions = new EnvOptions();
                 var writer = new SstFileWriter(fileOptions, options)) {
             writer.open(table.toString());

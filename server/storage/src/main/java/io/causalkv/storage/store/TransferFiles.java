@@ -90,6 +90,11 @@ final class TransferFiles implements RangeFileStore {
     }
 
     @Override
+    public void enableLevel6() {
+        engine.enableLevel6();
+    }
+
+    @Override
     public void setCopying(boolean value) {
         engine.setCopying(value);
     }

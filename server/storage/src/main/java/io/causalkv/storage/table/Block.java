@@ -33,17 +33,19 @@ final class Block {
         this.memory = memory;
     }
 
-    /** Returns the contents of the block that precedes the trailer, or null if it is damaged or cannot be decompressed. */
-    static @Nullable MemorySegment verifyBlock(MemorySegment withTrailer, ZstdDictionary dictionary) {
-        return verifyBlock(withTrailer, block -> ZstdBlocks.decompressBlock(block, dictionary));
-    }
-
-    /** As {@link #verifyBlock(MemorySegment, ZstdDictionary)}, with {@code decompressor} for a compressed block. */
+    /**
+     * Returns the contents of the block that precedes the trailer, or null if it is damaged or cannot be decompressed.
+     *
+     * @param position where the block starts in its file
+     */
     static @Nullable MemorySegment verifyBlock(
-            MemorySegment withTrailer, Function<MemorySegment, @Nullable MemorySegment> decompressor) {
+            MemorySegment withTrailer,
+            ChecksumContext context,
+            long position,
+            Function<MemorySegment, @Nullable MemorySegment> decompressor) {
         long size = withTrailer.byteSize() - TRAILER_BYTES;
         if (withTrailer.get(JAVA_INT_UNALIGNED, size + 1)
-                != NativeHashes.computeChecksum(withTrailer.asSlice(0, size + 1))) {
+                != context.computeChecksum(withTrailer.asSlice(0, size + 1), position)) {
             return null;
         }
         return switch (withTrailer.get(JAVA_BYTE, size)) {

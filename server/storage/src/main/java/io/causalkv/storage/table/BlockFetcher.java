@@ -57,14 +57,18 @@ final class BlockFetcher implements AutoCloseable {
 
     /** Returns the contents, which are valid until the next call, or null if the block is damaged or too large. */
     @Nullable
-    MemorySegment decodeBlock(int readIndex, ZstdDictionary dictionary) {
+    MemorySegment decodeBlock(int readIndex, TableFile table, BlockHandle handle) {
         if (readIndex != decodedIndex) {
             decodedIndex = readIndex;
             MemorySegment result = reader.getResult(readIndex);
             decodedBlock = result == null
                     ? null
                     : Block.verifyBlock(
-                            result, block -> ZstdBlocks.decompressBlock(block, dictionary, zstdContext, contentBuffer));
+                            result,
+                            table.getContext(),
+                            handle.position(),
+                            block -> ZstdBlocks.decompressBlock(
+                                    block, table.getDictionary(), zstdContext, contentBuffer));
         }
         return decodedBlock;
     }

@@ -17,17 +17,21 @@ record BlockHandle(long position, long size) {
 
     /** Returns the block, or null if it is damaged or outside {@code file}. */
     @Nullable
-    Block findBlock(MemorySegment file) {
-        return findBlock(file, ZstdDictionary.NONE);
+    Block findBlock(MemorySegment file, ChecksumContext context) {
+        return findBlock(file, context, ZstdDictionary.NONE);
     }
 
-    /** As {@link #findBlock(MemorySegment)}, for a data block. */
+    /** As {@link #findBlock(MemorySegment, ChecksumContext)}, for a data block. */
     @Nullable
-    Block findBlock(MemorySegment file, ZstdDictionary dictionary) {
+    Block findBlock(MemorySegment file, ChecksumContext context, ZstdDictionary dictionary) {
         if (size < Integer.BYTES || !isWithin(file.byteSize())) {
             return null;
         }
-        MemorySegment contents = Block.verifyBlock(file.asSlice(position, size + Block.TRAILER_BYTES), dictionary);
+        MemorySegment contents = Block.verifyBlock(
+                file.asSlice(position, size + Block.TRAILER_BYTES),
+                context,
+                position,
+                block -> ZstdBlocks.decompressBlock(block, dictionary));
         return contents == null ? null : new Block(contents);
     }
 }

@@ -14,14 +14,35 @@ import org.jspecify.annotations.Nullable;
  */
 record BlockSummary(BlockHandle handle, byte[] firstKey, byte[] lastKey, int entryCount, boolean hasSequenceNumbers) {
     /**
-     * Returns the block that starts at {@code position}, or null if it is damaged. No index is needed: the entries end
-     * where the first restart offset, which is 0, reads as an empty key, and a zstd frame shows its own length.
+     * Returns the unverified extent of the block that starts at {@code position}, or null if it has none. No index is needed: the
+     * entries end where the first restart offset, which is 0, reads as an empty key, and a zstd frame shows its own length.
      */
-    static @Nullable BlockSummary parseBlock(MemorySegment file, long position, ZstdDictionary dictionary) {
+    static @Nullable BlockHandle findHandle(MemorySegment file, long position) {
         try {
-            BlockHandle compressed = ZstdBlocks.findHandle(file, position);
-            Block entries =
-                    compressed == null ? new Block(file.asSlice(position)) : compressed.findBlock(file, dictionary);
+            BlockHandle handle = ZstdBlocks.findHandle(file, position);
+            if (handle == null) {
+                var entries = new Block(file.asSlice(position));
+                long entryCount = 0;
+                while (entries.readNextKey() != null) {
+                    entryCount++;
+                }
+                handle = new BlockHandle(position, entries.getOffset() + (entryCount + 1) * Integer.BYTES);
+            }
+            return handle.isWithin(file.byteSize()) ? handle : null;
+        } catch (IndexOutOfBoundsException e) {
+            return null;
+        }
+    }
+
+    /** Returns the block that starts at {@code position}, or null if it is damaged. */
+    static @Nullable BlockSummary parseBlock(
+            MemorySegment file, ChecksumContext context, long position, ZstdDictionary dictionary) {
+        BlockHandle handle = findHandle(file, position);
+        if (handle == null) {
+            return null;
+        }
+        try {
+            Block entries = handle.findBlock(file, context, dictionary);
             if (entries == null) {
                 return null;
             }
@@ -35,10 +56,7 @@ record BlockSummary(BlockHandle handle, byte[] firstKey, byte[] lastKey, int ent
                 hasSequenceNumbers |=
                         key.get(JAVA_LONG_UNALIGNED, key.byteSize() - Block.KEY_SUFFIX_BYTES) >>> Byte.SIZE != 0;
             }
-            BlockHandle handle = compressed != null
-                    ? compressed
-                    : new BlockHandle(position, entries.getOffset() + (entryCount + 1L) * Integer.BYTES);
-            return firstKey == null || lastKey == null || (compressed == null && handle.findBlock(file) == null)
+            return firstKey == null || lastKey == null
                     ? null
                     : new BlockSummary(
                             handle,

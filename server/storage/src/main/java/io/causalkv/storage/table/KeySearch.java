@@ -76,9 +76,9 @@ final class KeySearch {
 
     /** Examines the result of the read. After an error RocksDB repeats the read, and reports it. */
     void handleRead(BlockFetcher fetcher) {
-        neededBlock = null;
         MemorySegment block =
-                fetcher.decodeBlock(readIndex, Objects.requireNonNull(table).getDictionary());
+                fetcher.decodeBlock(readIndex, Objects.requireNonNull(table), Objects.requireNonNull(neededBlock));
+        neededBlock = null;
         if (block == null) {
             step = Step.FINISHED;
         } else if (step == Step.DATA) {

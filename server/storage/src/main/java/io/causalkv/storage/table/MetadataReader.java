@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads metadata of any size from one table file, and waits for each read. {@code reader} must have no read in progress. */
 record MetadataReader(AsyncReader reader, int descriptor) {
     private static final int SECTOR_BYTES = 512;
-    /** Bounds the allocation for a handle from the footer, which has no checksum. */
+    /** Bounds the allocation for a handle from a footer without a checksum. */
     private static final int MAX_METADATA_BYTES = 16 << 20;
 
     /** The table is damaged, unreadable, in another format, or not the one that the manifest lists. */
@@ -27,10 +27,13 @@ record MetadataReader(AsyncReader reader, int descriptor) {
     }
 
     /** Returns the verified contents of a block, on the heap. */
-    MemorySegment readBlock(BlockHandle handle) throws UnsupportedTableException {
+    MemorySegment readBlock(BlockHandle handle, ChecksumContext context) throws UnsupportedTableException {
         checkSupported(handle.size() >= Integer.BYTES && handle.size() <= MAX_METADATA_BYTES);
         MemorySegment block = Block.verifyBlock(
-                readRange(handle.position(), (int) handle.size() + Block.TRAILER_BYTES), ZstdDictionary.NONE);
+                readRange(handle.position(), (int) handle.size() + Block.TRAILER_BYTES),
+                context,
+                handle.position(),
+                compressed -> ZstdBlocks.decompressBlock(compressed, ZstdDictionary.NONE));
         if (block == null) {
             throw new UnsupportedTableException();
         }

@@ -17,15 +17,22 @@ final class PartitionIndex {
             int index, BlockHandle handle, @Nullable MemorySegment contents) {}
 
     private final int descriptor;
+    private final ChecksumContext context;
     private final BlockHandle topLevelHandle;
     private final int keySuffixBytes;
     private final int restartInterval;
     private long entryAddress = PartitionCache.NO_ADDRESS;
     private long entryBytes;
 
-    PartitionIndex(int descriptor, BlockHandle topLevelHandle, int keySuffixBytes, int restartInterval) {
+    PartitionIndex(
+            int descriptor,
+            ChecksumContext context,
+            BlockHandle topLevelHandle,
+            int keySuffixBytes,
+            int restartInterval) {
         this.restartInterval = restartInterval;
         this.descriptor = descriptor;
+        this.context = context;
         this.topLevelHandle = topLevelHandle;
         this.keySuffixBytes = keySuffixBytes;
     }
@@ -63,7 +70,7 @@ final class PartitionIndex {
     }
 
     private MemorySegment readEntry(AsyncReader reader) throws UnsupportedTableException {
-        MemorySegment block = new MetadataReader(reader, descriptor).readBlock(topLevelHandle);
+        MemorySegment block = new MetadataReader(reader, descriptor).readBlock(topLevelHandle, context);
         MetadataReader.checkSupported(block.byteSize() == topLevelHandle.size());
         entryBytes = getAddressOffset(new Block(block).getEntryCount() * restartInterval);
         return MemorySegment.ofArray(new byte[Math.toIntExact(entryBytes)]).copyFrom(block);

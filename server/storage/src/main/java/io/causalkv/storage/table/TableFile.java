@@ -1,13 +1,9 @@
 package io.causalkv.storage.table;
 
 import static io.causalkv.storage.table.MetadataReader.checkSupported;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.causalkv.storage.io.AsyncReader;
 import io.causalkv.storage.table.MetadataReader.UnsupportedTableException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +22,7 @@ final class TableFile {
     private final AsyncReader opener;
 
     private final int descriptor;
+    private final ChecksumContext context;
     private final int alignment;
     private final int keySuffixBytes;
     private final PartitionIndex index;
@@ -35,16 +32,18 @@ final class TableFile {
     private int referenceCount = 1;
 
     private TableFile(MetadataReader file, TableId expectedId, long fileBytes) throws UnsupportedTableException {
-        MemorySegment footer = file.readRange(fileBytes - TableFormat.FOOTER_BYTES, TableFormat.FOOTER_BYTES);
-        checkSupported(
-                footer.get(JAVA_LONG_UNALIGNED, TableFormat.FOOTER_BYTES - Long.BYTES) == TableFormat.MAGIC_NUMBER
-                        && footer.get(JAVA_INT_UNALIGNED, TableFormat.FOOTER_VERSION_OFFSET) == TableFormat.VERSION
-                        && footer.get(JAVA_BYTE, 0) == TableFormat.CHECKSUM.getValue());
-        var handles = new Block(footer.asSlice(1));
-        Map<String, Block> metadata = new Block(file.readBlock(handles.readHandle())).readNamedEntries();
+        var footer = new TableFooter(
+                file.readRange(fileBytes - TableFormat.FOOTER_BYTES, TableFormat.FOOTER_BYTES), fileBytes);
+        ChecksumContext found = footer.findContext();
+        if (found == null) {
+            throw new UnsupportedTableException();
+        }
+        context = found;
+        Map<String, Block> metadata =
+                new Block(file.readBlock(footer.getMetaindexHandle(context), context)).readNamedEntries();
         checkSupported(!metadata.containsKey("rocksdb.range_del"));
         Map<String, Block> properties = new Block(
-                        file.readBlock(getEntry(metadata, "rocksdb.properties").readHandle()))
+                        file.readBlock(getEntry(metadata, "rocksdb.properties").readHandle(), context))
                 .readNamedEntries();
         checkSupported(expectedId.equals(TableId.computeId(properties)));
         for (String name : PROPERTIES_EQUAL_TO_ONE) {
@@ -60,15 +59,16 @@ final class TableFile {
         alignment = file.detectAlignment();
         keySuffixBytes =
                 getEntry(properties, "rocksdb.index.key.is.user.key").readVarint() == 1 ? 0 : Block.KEY_SUFFIX_BYTES;
-        index = new PartitionIndex(descriptor, handles.readHandle(), keySuffixBytes, restartInterval);
+        index = new PartitionIndex(
+                descriptor, context, footer.getIndexHandle(metadata), keySuffixBytes, restartInterval);
         Block filterEntry = metadata.get(FILTER_BLOCK);
         filter = filterEntry == null
                 ? null
-                : new PartitionIndex(descriptor, filterEntry.readHandle(), keySuffixBytes, restartInterval);
+                : new PartitionIndex(descriptor, context, filterEntry.readHandle(), keySuffixBytes, restartInterval);
         Block dictionaryEntry = metadata.get(TableFormat.DICTIONARY_BLOCK);
         dictionary = dictionaryEntry == null
                 ? ZstdDictionary.NONE
-                : ZstdDictionary.createDictionary(file.readBlock(dictionaryEntry.readHandle()));
+                : ZstdDictionary.createDictionary(file.readBlock(dictionaryEntry.readHandle(), context));
     }
 
     /** Returns the table with one reference, or null if RocksDB has to read it. {@code reader} must have no read in progress. */
@@ -87,6 +87,10 @@ final class TableFile {
 
     int getDescriptor() {
         return descriptor;
+    }
+
+    ChecksumContext getContext() {
+        return context;
     }
 
     /** Returns the alignment of direct reads. */

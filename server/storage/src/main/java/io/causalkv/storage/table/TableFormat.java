@@ -1,13 +1,18 @@
 package io.causalkv.storage.table;
 
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ChecksumType;
 import org.rocksdb.IndexType;
 
-/** The one variant of RocksDB's table format that this package reads. RocksDB itself reads all variants. */
+/** The variants of RocksDB's table format that this package reads. RocksDB itself reads all variants. */
 public final class TableFormat {
-    /** Later versions mix the file's identity and the block's position into each checksum. */
-    static final int VERSION = 5;
+    /** A node of release 0.4.0 can salvage no later version. */
+    public static final int LEVEL_5_VERSION = 5;
+
+    /** The footer has a checksum, and every checksum has a {@link ChecksumContext}. */
+    public static final int LEVEL_6_VERSION = 6;
 
     /** The library is built without the CRC instruction, so CRC32C would more than double the cost of compaction. */
     static final ChecksumType CHECKSUM = ChecksumType.kXXH3;
@@ -16,9 +21,8 @@ public final class TableFormat {
     static final int INDEX_RESTART_INTERVAL = 16;
 
     static final int FOOTER_BYTES = 53;
-    static final int FOOTER_VERSION_OFFSET = 41;
-    static final long MAGIC_NUMBER = 0x88E241B785F4CFF7L;
 
+    static final String INDEX_BLOCK = "rocksdb.index";
     static final String DICTIONARY_BLOCK = "rocksdb.compression_dict";
 
     /** The option {@code db_host_id}, which is the only property of a table that RocksDB's Java classes let its writer set. */
@@ -28,9 +32,14 @@ public final class TableFormat {
 
     private TableFormat() {}
 
+    /** Returns the latest version that all nodes of {@code map} support. */
+    public static int selectVersion(ClusterMap map) {
+        return FeatureLevels.hasLevel6(map) ? LEVEL_6_VERSION : LEVEL_5_VERSION;
+    }
+
     /** Returns {@link #createTableConfig} in RocksDB's option syntax, which has settings that its Java classes lack. */
-    public static String formatTableOptions() {
-        BlockBasedTableConfig config = createTableConfig();
+    public static String formatTableOptions(int version) {
+        BlockBasedTableConfig config = createTableConfig(version);
         return String.join(
                 ";",
                 "format_version=" + config.formatVersion(),
@@ -43,9 +52,9 @@ public final class TableFormat {
     }
 
     /** Returns settings with partitioned indexes and filters, which fit in a cache of any size. */
-    public static BlockBasedTableConfig createTableConfig() {
+    public static BlockBasedTableConfig createTableConfig(int version) {
         return new BlockBasedTableConfig()
-                .setFormatVersion(VERSION)
+                .setFormatVersion(version)
                 .setChecksumType(CHECKSUM)
                 .setBlockRestartInterval(1)
                 .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL)

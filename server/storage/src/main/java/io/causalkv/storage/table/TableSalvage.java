@@ -73,7 +73,7 @@ public final class TableSalvage {
                 Arena arena = Arena.ofConfined()) {
             long copiedBytes = Files.exists(source) ? copyReadableSectors(source, channel, fileBytes) : 0;
             MemorySegment copy = channel.map(FileChannel.MapMode.READ_WRITE, 0, fileBytes, arena);
-            var tail = new TableTail(copy);
+            var tail = TableTail.readTail(copy);
             // The tail of a table with another size is not at the end of the copy.
             TableId sourceId =
                     tail.getId() == null && source.toFile().length() != fileBytes ? readId(source) : tail.getId();
@@ -84,17 +84,14 @@ public final class TableSalvage {
     }
 
     /**
-     * Returns whether {@code table} has {@code expectedId}, or a format that only RocksDB reads. That checks the one block of
+     * Returns whether {@code table} has {@code expectedId}. That checks the one block of
      * which RocksDB exempts a field, the sequence number of an ingested table, from the checksum.
      */
     public static boolean hasExpectedProperties(Path table, @Nullable TableId expectedId) throws IOException {
         try (FileChannel channel = FileChannel.open(table);
                 Arena arena = Arena.ofConfined()) {
             MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            if (new TableFooter(file).hasLaterVersion()) {
-                return true;
-            }
-            TableId id = new TableTail(file).getId();
+            TableId id = TableTail.readTail(file).getId();
             return id != null && (expectedId == null || id.equals(expectedId));
         }
     }
@@ -105,7 +102,8 @@ public final class TableSalvage {
         }
         try (FileChannel channel = FileChannel.open(table);
                 Arena arena = Arena.ofConfined()) {
-            return new TableTail(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)).getId();
+            return TableTail.readTail(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena))
+                    .getId();
         }
     }
 
@@ -132,7 +130,7 @@ public final class TableSalvage {
         channel.truncate(file.byteSize());
         // A later salvage would otherwise find the other table's blocks, under the expected id.
         file.fill((byte) 0).force();
-        new TailWriter(List.of(), new byte[0], description.id())
+        new TailWriter(List.of(), ChecksumContext.NONE, new byte[0], description.id())
                 .writeTail(channel, file.byteSize(), new byte[0], 0, false);
     }
 
@@ -155,7 +153,7 @@ public final class TableSalvage {
                                 rangeDeletions.handle().position(),
                                 rangeDeletions.handle().size())
                         .toArray(JAVA_BYTE);
-        new TailWriter(blocks, tail.getDictionary(), description.id())
+        new TailWriter(blocks, tail.getContext(), tail.getDictionary(), description.id())
                 .writeTail(
                         channel,
                         file.byteSize(),
@@ -171,7 +169,7 @@ public final class TableSalvage {
     private void collectBlocks(MemorySegment file, TableTail tail, ZstdDictionary dictionary) throws IOException {
         long intactEnd = 0;
         for (Long position = 0L; position != null && position != tail.getDataBytes(); ) {
-            BlockSummary block = BlockSummary.parseBlock(file, position, dictionary);
+            BlockSummary block = BlockSummary.parseBlock(file, tail.getContext(), position, dictionary);
             if (block == null) {
                 position = tail.findNextBlockPosition(position);
                 continue;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class TableTail {
     private static final int MAX_SEARCHED_BLOCK_BYTES = 16 << 10;
 
     private final MemorySegment file;
+    private final ChecksumContext context;
     private final NavigableSet<Long> blockPositions = new TreeSet<>();
     private final Map<Long, byte[]> indexKeysByEnd = new HashMap<>();
     private final @Nullable TableId id;
@@ -30,16 +32,17 @@ final class TableTail {
     private long dataBytes = UNKNOWN;
     private long rangeDeletionCount = UNKNOWN;
 
-    TableTail(MemorySegment file) {
+    private TableTail(MemorySegment file, TableFooter footer, ChecksumContext context) {
         this.file = file;
+        this.context = context;
         long footerPosition = file.byteSize() - TableFormat.FOOTER_BYTES;
-        var footer = new TableFooter(file);
         // A handle precedes the search by position, which finds stale blocks in tables that earlier releases salvaged.
-        BlockHandle metaindexHandle = footer.metaindexHandle.findBlock(file) != null
-                ? footer.metaindexHandle
-                : Objects.requireNonNullElse(findHandleByEnd(footerPosition), footer.metaindexHandle);
+        BlockHandle statedHandle = footer.getMetaindexHandle(context);
+        BlockHandle metaindexHandle = statedHandle.findBlock(file, context) != null
+                ? statedHandle
+                : Objects.requireNonNullElse(findHandleByEnd(footerPosition), statedHandle);
         Map<String, Block> metaindex = readNamedEntries(metaindexHandle);
-        readIndex(footer.indexHandle);
+        readIndex(footer.getIndexHandle(metaindex));
         if (!metaindex.isEmpty() && !metaindex.containsKey("rocksdb.range_del")) {
             rangeDeletionCount = 0;
         }
@@ -64,9 +67,44 @@ final class TableTail {
         Block dictionaryEntry = metaindex.get(TableFormat.DICTIONARY_BLOCK);
         BlockHandle successor = rangeDeletions != null ? rangeDeletions : propertiesHandle;
         Block dictionaryBlock = dictionaryEntry != null
-                ? dictionaryEntry.readHandle().findBlock(file)
+                ? dictionaryEntry.readHandle().findBlock(file, context)
                 : successor == null ? null : findDictionaryByEnd(successor.position());
         dictionary = dictionaryBlock == null ? new byte[0] : dictionaryBlock.copyBytes();
+    }
+
+    /**
+     * Reads the tail under the context of an intact footer of format 6. Otherwise it takes the first context under which a
+     * block of the tail is intact, or else the first two data blocks.
+     */
+    static TableTail readTail(MemorySegment file) {
+        var footer = new TableFooter(file, file.byteSize());
+        ChecksumContext stated = footer.findContext();
+        if (stated != null && !stated.equals(ChecksumContext.NONE)) {
+            return new TableTail(file, footer, stated);
+        }
+        BlockHandle first = BlockSummary.findHandle(file, 0);
+        BlockHandle second = first == null ? null : BlockSummary.findHandle(file, first.getEnd());
+        ChecksumContext implied = first == null ? ChecksumContext.NONE : computeImpliedContext(file, first);
+        boolean isConfirmed = second != null && implied.equals(computeImpliedContext(file, second));
+        return Stream.of(ChecksumContext.NONE, footer.getUnverifiedContext(), implied)
+                .distinct()
+                .map(context -> new TableTail(file, footer, context))
+                .filter(tail -> tail.dataBytes != UNKNOWN || tail.rangeDeletionCount != UNKNOWN)
+                .findFirst()
+                .orElseGet(() -> new TableTail(file, footer, isConfirmed ? implied : ChecksumContext.NONE));
+    }
+
+    /** Returns the only context under which the block's checksum is right. */
+    private static ChecksumContext computeImpliedContext(MemorySegment file, BlockHandle block) {
+        int modifier = file.get(JAVA_INT_UNALIGNED, block.getEnd() - Integer.BYTES)
+                - ChecksumContext.NONE.computeChecksum(file.asSlice(block.position(), block.size() + 1), 0);
+        return modifier == 0
+                ? ChecksumContext.NONE
+                : new ChecksumContext(modifier ^ ChecksumContext.foldPosition(block.position()));
+    }
+
+    ChecksumContext getContext() {
+        return context;
     }
 
     /** Returns no bytes if the table has no dictionary, or it is damaged. Its compressed blocks are then lost. */
@@ -114,16 +152,16 @@ final class TableTail {
     BlockSummary readRangeDeletions() {
         return rangeDeletions == null
                 ? null
-                : BlockSummary.parseBlock(file, rangeDeletions.position(), ZstdDictionary.NONE);
+                : BlockSummary.parseBlock(file, context, rangeDeletions.position(), ZstdDictionary.NONE);
     }
 
     private void readIndex(BlockHandle topLevelHandle) {
-        Block topLevel = topLevelHandle.findBlock(file);
+        Block topLevel = topLevelHandle.findBlock(file, context);
         if (topLevel == null) {
             return;
         }
         for (var partitions = new IndexBlock(topLevel.getMemory()); partitions.advanceToNext(); ) {
-            Block partition = partitions.getHandle().findBlock(file);
+            Block partition = partitions.getHandle().findBlock(file, context);
             dataBytes = UNKNOWN;
             if (partition != null) {
                 for (var entries = new IndexBlock(partition.getMemory()); entries.advanceToNext(); ) {
@@ -140,7 +178,7 @@ final class TableTail {
     private @Nullable BlockHandle findHandleByEnd(long end) {
         for (int size = Integer.BYTES; size <= MAX_SEARCHED_BLOCK_BYTES; size++) {
             var handle = new BlockHandle(end - Block.TRAILER_BYTES - size, size);
-            if (handle.findBlock(file) != null) {
+            if (handle.findBlock(file, context) != null) {
                 return handle;
             }
         }
@@ -152,15 +190,15 @@ final class TableTail {
             var handle = new BlockHandle(end - Block.TRAILER_BYTES - size, size);
             if (handle.isWithin(file.byteSize())
                     && file.get(JAVA_INT_UNALIGNED, handle.position()) == ZstdDictionary.MAGIC_NUMBER
-                    && handle.findBlock(file) != null) {
-                return handle.findBlock(file);
+                    && handle.findBlock(file, context) != null) {
+                return handle.findBlock(file, context);
             }
         }
         return null;
     }
 
     private Map<String, Block> readNamedEntries(@Nullable BlockHandle handle) {
-        Block block = handle == null ? null : handle.findBlock(file);
+        Block block = handle == null ? null : handle.findBlock(file, context);
         return block == null ? Map.of() : block.readNamedEntries();
     }
 

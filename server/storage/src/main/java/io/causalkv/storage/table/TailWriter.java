@@ -34,6 +34,7 @@ final class TailWriter {
     private final ByteBuf output = Unpooled.buffer();
     private final long startPosition;
     private final List<BlockSummary> blocks;
+    private final ChecksumContext context;
     private final byte[] dictionary;
     private final @Nullable TableId id;
     private final boolean indexHasUserKeys;
@@ -54,7 +55,8 @@ final class TailWriter {
     private BlockHandle lastIndexHandle = new BlockHandle(0, 0);
 
     /** {@code id} is null for a table that no manifest lists. */
-    TailWriter(List<BlockSummary> blocks, byte[] dictionary, @Nullable TableId id) {
+    TailWriter(List<BlockSummary> blocks, ChecksumContext context, byte[] dictionary, @Nullable TableId id) {
+        this.context = context;
         this.dictionary = dictionary;
         this.blocks = blocks;
         this.id = id;
@@ -104,14 +106,14 @@ final class TailWriter {
         metaindex.put(
                 "rocksdb.properties",
                 encodePaddedHandle(writeNamedEntries(createProperties(rangeDeletionCount, ingested))));
-        ByteBuf footer = Unpooled.buffer()
-                .writeByte(TableFormat.CHECKSUM.getValue())
-                .writeBytes(encodeHandle(writeNamedEntries(metaindex)))
-                .writeBytes(encodeHandle(index));
-        footer.writeZero(TableFormat.FOOTER_VERSION_OFFSET - footer.writerIndex())
-                .writeIntLE(TableFormat.VERSION)
-                .writeLongLE(TableFormat.MAGIC_NUMBER);
-        output.writeBytes(footer);
+        if (!context.equals(ChecksumContext.NONE)) {
+            metaindex.put(TableFormat.INDEX_BLOCK, encodeHandle(index));
+        }
+        BlockHandle metaindexHandle = writeNamedEntries(metaindex);
+        output.writeBytes(TableFooter.encodeFooter(
+                context,
+                metaindexHandle,
+                ByteBufUtil.getBytes(encodeHandle(metaindexHandle).writeBytes(encodeHandle(index)))));
     }
 
     private SortedMap<String, ByteBuf> createProperties(int rangeDeletionCount, boolean ingested) {
@@ -122,7 +124,7 @@ final class TailWriter {
         properties.put("rocksdb.compression", Unpooled.copiedBuffer("ZSTD", StandardCharsets.US_ASCII));
         properties.put("rocksdb.data.block.restart.interval", encodeNumber(1));
         properties.put("rocksdb.data.size", encodeNumber(startPosition));
-        properties.put("rocksdb.format.version", encodeNumber(TableFormat.VERSION));
+        properties.put("rocksdb.format.version", encodeNumber(context.getFormatVersion()));
         properties.put("rocksdb.index.block.restart.interval", encodeNumber(TableFormat.INDEX_RESTART_INTERVAL));
         properties.put("rocksdb.index.key.is.user.key", encodeNumber(indexHasUserKeys ? 1 : 0));
         properties.put("rocksdb.index.value.is.delta.encoded", encodeNumber(1));
@@ -232,8 +234,8 @@ final class TailWriter {
         int size = output.writerIndex() - blockOffset;
         var handle = new BlockHandle(outputPosition + blockOffset, size);
         output.writeByte(0);
-        output.writeIntLE(
-                NativeHashes.computeChecksum(MemorySegment.ofBuffer(output.nioBuffer(blockOffset, size + 1))));
+        output.writeIntLE(context.computeChecksum(
+                MemorySegment.ofBuffer(output.nioBuffer(blockOffset, size + 1)), handle.position()));
         blockOffset = output.writerIndex();
         return handle;
     }

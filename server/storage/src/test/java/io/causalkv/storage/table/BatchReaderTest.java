@@ -20,6 +20,8 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +42,8 @@ import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteOptions;
 
 /** Compares the batch reader with RocksDB's own reads. */
+@ParameterizedClass(name = "format {0}")
+@ValueSource(ints = {TableFormat.LEVEL_5_VERSION, TableFormat.LEVEL_6_VERSION})
 final class BatchReaderTest {
     private static final int KEY_COUNT = 4000;
     private static final int MAX_OPEN_TABLES = 4;
@@ -47,6 +51,9 @@ final class BatchReaderTest {
     static {
         RocksDB.loadLibrary();
     }
+
+    @Parameter
+    int version;
 
     @TempDir
     Path directory;
@@ -102,7 +109,7 @@ final class BatchReaderTest {
     void completesEveryReadOfValuesAndDeletions(long seed, CompactionStyle style, boolean keepsSnapshots)
             throws RocksDBException {
         random = new Random(seed);
-        openDatabase(TableFormat.createTableConfig(), style);
+        openDatabase(TableFormat.createTableConfig(version), style);
         var snapshots = new ArrayList<Snapshot>();
         for (int round = 0; round < 10; round++) {
             for (int count = 0; count < 2000; count++) {
@@ -124,7 +131,7 @@ final class BatchReaderTest {
     @ParameterizedTest(name = "snapshots={0}")
     @CsvSource({"false", "true"})
     void combinesMergeOperandsWithOlderValuesAndDeletions(boolean keepsSnapshots) throws RocksDBException {
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.LEVEL);
         var snapshots = new ArrayList<Snapshot>();
         for (int round = 0; round < 10; round++) {
             for (int count = 0; count < 3000; count++) {
@@ -145,7 +152,7 @@ final class BatchReaderTest {
 
     @Test
     void readsCompressedBlocksOfMoreTablesThanItKeepsOpen() throws RocksDBException {
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.LEVEL);
         for (int index = 0; index < KEY_COUNT; index++) {
             database.put(unlogged, keys.get(index), Arrays.copyOf(createBytes(8), 1000));
             if (index % 400 == 399) {
@@ -160,7 +167,7 @@ final class BatchReaderTest {
 
     @Test
     void readsTheValuesOfASnapshotAndLeavesLaterChangesToRocksDb() throws RocksDBException {
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.LEVEL);
         putAllKeys();
         readSnapshot = database.getSnapshot();
         for (int index = 0; index < 300; index += 3) {
@@ -189,7 +196,7 @@ final class BatchReaderTest {
 
     @Test
     void readsConcurrentlyWhileTablesAreClosedAndReplaced() throws Exception {
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.LEVEL);
         putAllKeys();
         try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
             var completedCounts = new ArrayList<Future<Integer>>();
@@ -211,7 +218,7 @@ final class BatchReaderTest {
 
     @Test
     void leavesWithheldKeyToRocksDb() throws RocksDBException {
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.LEVEL);
         putAllKeys();
         withheldKey = keys.getFirst();
         assertThat(countCompletedReads()).isEqualTo(KEY_COUNT - 1);
@@ -219,7 +226,7 @@ final class BatchReaderTest {
 
     @Test
     void readsOneBlockForAdjacentKeysOnceTheIndexIsCached() throws RocksDBException {
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.LEVEL);
         database.put(unlogged, new byte[] {1}, createBytes(10));
         database.put(unlogged, new byte[] {2}, createBytes(10));
         flushTable();
@@ -233,7 +240,8 @@ final class BatchReaderTest {
     @ValueSource(ints = {1, 16})
     void readsIndexesOfKeysWithALongCommonPrefix(int restartInterval) throws RocksDBException {
         openDatabase(
-                TableFormat.createTableConfig().setIndexBlockRestartInterval(restartInterval), CompactionStyle.LEVEL);
+                TableFormat.createTableConfig(version).setIndexBlockRestartInterval(restartInterval),
+                CompactionStyle.LEVEL);
         keys.replaceAll(
                 key -> ByteBuffer.allocate(100 + key.length).put(100, key).array());
         putAllKeys();
@@ -242,7 +250,7 @@ final class BatchReaderTest {
 
     @Test
     void leavesLargeValuesAndRangeDeletionsToRocksDb() throws RocksDBException {
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.LEVEL);
         putAllKeys();
         database.put(unlogged, keys.get(1), createBytes(100_000));
         flushTable();
@@ -259,7 +267,7 @@ final class BatchReaderTest {
         putAllKeys();
         reader.close();
         database.close();
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.UNIVERSAL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.UNIVERSAL);
         database.put(unlogged, keys.getFirst(), createBytes(10));
         flushTable();
         assertThat(countCompletedReads()).isEqualTo(1);
@@ -271,7 +279,7 @@ final class BatchReaderTest {
 
     @Test
     void leavesDamagedBlockToRocksDb() throws RocksDBException, IOException {
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.UNIVERSAL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.UNIVERSAL);
         putAllKeys();
         LiveFileMetaData table = database.getLiveFilesMetaData().getFirst();
         try (var file =
@@ -287,7 +295,7 @@ final class BatchReaderTest {
 
     @Test
     void leavesAnOlderTableWithTheNameOfANewerOneToRocksDb() throws RocksDBException, IOException {
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.UNIVERSAL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.UNIVERSAL);
         for (byte value = 1; value <= 2; value++) {
             database.put(unlogged, keys.getFirst(), new byte[] {value});
             flushTable();
@@ -306,7 +314,7 @@ final class BatchReaderTest {
     /** Each record of the manifest has two keys of 10 KB, so the records span its blocks of 32 KiB. */
     @Test
     void findsTheIdsInFragmentedManifestRecords() throws RocksDBException {
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.UNIVERSAL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.UNIVERSAL);
         for (int index = 0; index < 8; index++) {
             keys.set(index, createBytes(10_000));
             database.put(unlogged, keys.get(index), createBytes(10));
@@ -317,7 +325,7 @@ final class BatchReaderTest {
 
     @Test
     void excludesAbsentKeysWithRocksDbsFilter() throws RocksDBException {
-        openDatabase(TableFormat.createTableConfig(), CompactionStyle.UNIVERSAL);
+        openDatabase(TableFormat.createTableConfig(version), CompactionStyle.UNIVERSAL);
         // A read of this table's only data block would be left to RocksDB.
         database.put(unlogged, new byte[] {0}, new byte[0]);
         database.put(unlogged, new byte[] {-1, -1}, createBytes(100_000));
