@@ -5,6 +5,7 @@ import io.causalkv.backup.repository.BackupSummary;
 import io.causalkv.backup.repository.Pruner;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** The output of the backup commands. */
 final class BackupText {
@@ -47,13 +48,16 @@ final class BackupText {
 
     static String describePruning(String verb, Pruner.Result result) {
         return String.format(
-                Locale.ROOT,
-                "%s %,d backups, and %,d objects with %,d bytes; %,d backups remain",
-                verb,
-                result.deletedNumbers().size(),
-                result.objectCount(),
-                result.byteCount(),
-                result.keptNumbers().size());
+                        Locale.ROOT,
+                        "%s %,d backups, and %,d objects with %,d bytes; %,d backups remain",
+                        verb,
+                        result.deletedNumbers().size(),
+                        result.objectCount(),
+                        result.byteCount(),
+                        result.keptNumbers().size())
+                + result.skippedStores().stream()
+                        .map(reason -> "\nA regional store was not pruned: " + reason)
+                        .collect(Collectors.joining());
     }
 
     static void warnIfIncomplete(OutputOptions output, List<Integer> nodeIds) {

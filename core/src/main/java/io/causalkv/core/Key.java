@@ -98,13 +98,17 @@ public final class Key implements Comparable<Key> {
                 || homeLength > Limits.MAX_NAME_BYTES) {
             return false;
         }
-        int keyspaceTag = Locator.computeTag(encoded, HEADER_BYTES, keyspaceLength);
         int homeTag = homeLength == 0
                 ? Locator.NO_HOME
                 : Locator.computeTag(encoded, HEADER_BYTES + keyspaceLength, homeLength);
         int partitionHash =
                 Locator.hashBytes(encoded, getPartitionKeyOffset(encoded), getPartitionKeyLength(encoded)) >>> 6;
-        return Locator.toPartition(locator) == Locator.of(keyspaceTag, homeTag, partitionHash);
+        return Locator.toPartition(locator) == Locator.of(computeKeyspaceTag(), homeTag, partitionHash);
+    }
+
+    /** Returns the tag of the keyspace's name, which the locator of a well-formed key has. */
+    public int computeKeyspaceTag() {
+        return Locator.computeTag(encoded, HEADER_BYTES, encoded[8] & 0xFF);
     }
 
     /** Returns the key with {@code sortKey} in the same partition. */

@@ -35,11 +35,12 @@ public record BackupConverter(Repository repository, BackupContents contents, lo
     /** Writes the rows of the shards, in the backup's map, whose ids pass {@code shardFilter}. */
     public Manifest writeBackup(BackupDirectory directory, IntPredicate shardFilter) throws IOException {
         try (BackupWriter writer = directory.createWriter()) {
-            return writeBackup(writer, shardFilter);
+            return writeBackup(writer, shardFilter, true);
         }
     }
 
-    Manifest writeBackup(BackupWriter writer, IntPredicate shardFilter) throws IOException {
+    /** Without {@code hasSettledPosition}, the manifest has the format of feature level 5. */
+    Manifest writeBackup(BackupWriter writer, IntPredicate shardFilter, boolean hasSettledPosition) throws IOException {
         Map<Integer, List<Segment>> segmentsByShardId = new TreeMap<>();
         for (BackupContents.UsedSegment used : contents.listUsedSegments()) {
             used.shardIds().stream()
@@ -83,6 +84,9 @@ public record BackupConverter(Repository repository, BackupContents contents, lo
                 contents.chain().shards().stream()
                         .map(BackupChain.ShardProgress::purgeHorizon)
                         .toList());
+        if (hasSettledPosition) {
+            manifest = manifest.withSettledPosition(contents.chain().findSettledPosition(shardFilter));
+        }
         writer.writeManifest(manifest);
         return manifest;
     }

@@ -78,7 +78,8 @@ public final class RepositoryRestorer {
             var restoreHolds = new RestoreHolds(target, holds, restoreId, !keyspaces.isEmpty());
             PurgeHold hold = restoreHolds.openHold(resume, (name, timestamp) -> {
                 checkEmpty(cluster);
-                return PurgeHold.createIngestion(name, target.user(), timestamp);
+                return PurgeHold.createIngestion(
+                        name, target.user(), timestamp, FeatureLevels.hasLevel6(target.map()) ? keyspaces : Set.of());
             });
             if (!hold.isFinished()) {
                 try {

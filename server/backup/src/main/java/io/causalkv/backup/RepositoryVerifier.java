@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
@@ -51,8 +53,14 @@ public record RepositoryVerifier(Repository repository, BackupSummary backup, Pr
         }
         var target = new TaskSpec.Target(
                 repository.getAddress(), repository.readIdentity().id());
+        Map<Integer, Set<Integer>> overlaps = ShardOverlaps.findOverlaps(contents.map(), cluster.getMap());
         verifySegments(contents, cluster.listMemberIds().size(), (used, onRows) -> {
-            Shard shard = cluster.getMap().getShards().get(used.shardIds().getFirst());
+            int shardId = used.shardIds().stream()
+                    .flatMap(id -> overlaps.getOrDefault(id, Set.of()).stream())
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException("the cluster has no shard for the rows of "
+                            + used.segment().name() + "; verify the backup without --directory and --seed"));
+            Shard shard = cluster.getMap().getShards().get(shardId);
             var members = new ArrayList<>(shard.members());
             members.removeIf(member -> !member.isParticipant());
             Collections.shuffle(members);

@@ -20,6 +20,7 @@ import io.causalkv.protocol.replication.Streams;
 import io.causalkv.protocol.request.AcceptedLossMarker;
 import io.causalkv.protocol.request.ContextStamper;
 import io.causalkv.protocol.request.ContextValidator;
+import io.causalkv.protocol.request.KeyValidator;
 import io.causalkv.protocol.request.ParkedRequests;
 import io.causalkv.protocol.retention.PurgeHolds;
 import io.causalkv.protocol.state.Replica;
@@ -92,7 +93,8 @@ final class RequestDispatcher {
     }
 
     private void serveRequest(Request request, Consumer<Reply> onReply) {
-        Reply refusal = ContextValidator.validateRequest(node, creations.getCreation(), request);
+        Reply refusal = KeyValidator.validateRequest(request);
+        refusal = refusal != null ? refusal : ContextValidator.validateRequest(node, creations.getCreation(), request);
         if (refusal != null) {
             onReply.accept(refusal);
             return;

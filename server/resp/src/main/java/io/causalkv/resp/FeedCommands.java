@@ -78,10 +78,12 @@ final class FeedCommands {
                 .toList());
     }
 
-    private static RespValue createPageReply(FeedPage page, ClusterTime time) {
+    /** Omits the changes of partitions that no Redis key names, as {@code SCAN} does. */
+    static RespValue createPageReply(FeedPage page, ClusterTime time) {
         return RespValue.ofArray(List.of(
                 RespValue.ofText(page.cursor().toString()),
                 RespValue.ofArray(page.changes().stream()
+                        .filter(change -> RedisKeys.hasRedisKey(change.key()))
                         .map(change -> createChangeReply(change, time))
                         .toList()),
                 new RespValue.Numeric(page.isCaughtUp() ? 1 : 0),

@@ -1,6 +1,5 @@
 package io.causalkv.resp;
 
-import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Locator;
 import io.causalkv.core.PartitionHeader;
@@ -118,7 +117,7 @@ final class KeyListing {
             byte[] redisKey = RedisKeys.toRedisKey(key);
             if (!Glob.matchesPattern(options.pattern(), redisKey)
                     || !execution.getPrincipal().hasRight(key.getKeyspace(), Right.READ)
-                    || !namesPartition(redisKey, key)) {
+                    || !RedisKeys.hasRedisKey(key)) {
                 continue;
             }
             if (!PartitionHeader.isFieldKey(key)) {
@@ -154,14 +153,6 @@ final class KeyListing {
     }
 
     /** The Java client can write partitions that no Redis key names. */
-    private static boolean namesPartition(byte[] redisKey, Key key) {
-        try {
-            return RedisKeys.toStringKey(redisKey).isInSamePartition(key);
-        } catch (InvalidInputException e) {
-            return false;
-        }
-    }
-
     private static long encodeCursor(Key key) {
         long locator = key.getLocator();
         // A listing may continue above the last home tag of a keyspace.

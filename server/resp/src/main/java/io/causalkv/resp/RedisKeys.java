@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
@@ -52,7 +53,16 @@ final class RedisKeys {
                 : new KeyRange(stringKey.withSortKey(new byte[] {0}), null);
     }
 
-    /** Returns the Redis key of the partition of {@code key}. If only the Java client can name that, the result names another. */
+    /** Returns false if only the Java client can name the partition of {@code key}. */
+    static boolean hasRedisKey(Key key) {
+        try {
+            return toStringKey(toRedisKey(key)).isInSamePartition(key);
+        } catch (InvalidInputException _) {
+            return false;
+        }
+    }
+
+    /** Returns the Redis key of the partition of {@code key}. Unless {@link #hasRedisKey} holds, the result names another. */
     static byte[] toRedisKey(Key key) {
         String home = key.getHome();
         if (home == null && key.getKeyspace().equals(DEFAULT_KEYSPACE)) {

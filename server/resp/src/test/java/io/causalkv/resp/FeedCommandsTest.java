@@ -2,11 +2,18 @@ package io.causalkv.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.client.model.FeedCursor;
+import io.causalkv.client.model.FeedPage;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -55,6 +62,22 @@ class FeedCommandsTest {
             assertThat((Long) expiries.get("catalog/1") - System.currentTimeMillis())
                     .isBetween(800_000L, 1_010_000L);
         }
+    }
+
+    @Test
+    void omitsAChangeWhoseRedisKeyWouldNameAnotherKeyspace() {
+        List<ReadResult> changes = Stream.of("carts/x", "carts:x")
+                .map(name -> new ReadResult(Key.of("redis", name), new Version(1, 0), null, Versioned.NO_EXPIRY))
+                .toList();
+        var page = new FeedPage(changes, new FeedCursor(1, "redis", 0, new TreeMap<>()), true, List.of());
+
+        var reply = (RespValue.Aggregate) FeedCommands.createPageReply(page, new ClusterTime(0, () -> 0));
+
+        assertThat(((RespValue.Aggregate) reply.elements().get(1)).elements())
+                .map(change -> (RespValue.Bulk)
+                        ((RespValue.Aggregate) change).elements().getFirst())
+                .map(key -> SafeEncoder.encode(key.bytes()))
+                .containsExactly("carts:x");
     }
 
     @Test

@@ -34,6 +34,11 @@ public final class BackupBlocks {
         return locations.size();
     }
 
+    /** Returns the file of a block. The blocks of one file are in key order. */
+    public Path getFile(int blockIndex) {
+        return locations.get(blockIndex).file;
+    }
+
     public List<Item> readBlock(int blockIndex) throws IOException {
         Location location = locations.get(blockIndex);
         try (var reader = new ItemFileReader(location.file)) {

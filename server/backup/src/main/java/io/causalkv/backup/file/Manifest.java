@@ -14,6 +14,7 @@ import java.util.Map;
  * @param regionsByKeyspace the regions to which the cluster restricted those of the backup's keyspaces that had any
  * @param itemCount the number of values. The parts also have the tombstones that were not purged yet
  * @param purgeHorizons by shard id, a bound on the deletes of which the backup has no tombstone. Empty in format version 1
+ * @param settledPosition the backup has every write up to it. That is below the cut if a node was down. 0 before format version 3
  */
 public record Manifest(
         int formatVersion,
@@ -22,8 +23,12 @@ public record Manifest(
         long itemCount,
         List<Part> parts,
         Map<String, List<String>> regionsByKeyspace,
-        List<Long> purgeHorizons) {
-    static final int FORMAT_VERSION = 2;
+        List<Long> purgeHorizons,
+        long settledPosition) {
+    static final int FORMAT_VERSION = 3;
+
+    /** The last one that the releases below feature level 6 read. */
+    static final int FORMAT_VERSION_WITHOUT_POSITION = 2;
 
     /**
      * A file with the items of some shards, in key order.
@@ -39,13 +44,19 @@ public record Manifest(
             Map<String, List<String>> regionsByKeyspace,
             List<Long> purgeHorizons) {
         return new Manifest(
-                FORMAT_VERSION,
+                FORMAT_VERSION_WITHOUT_POSITION,
                 formatClusterId(clusterId),
                 cutPosition,
                 sumItemCounts(parts),
                 parts,
                 regionsByKeyspace,
-                purgeHorizons);
+                purgeHorizons,
+                0);
+    }
+
+    public Manifest withSettledPosition(long position) {
+        return new Manifest(
+                FORMAT_VERSION, clusterId, cutPosition, itemCount, parts, regionsByKeyspace, purgeHorizons, position);
     }
 
     public static String formatClusterId(int clusterId) {

@@ -18,6 +18,7 @@ final class ManifestFile {
     static final String NAME = "manifest.json";
 
     private static final String CHECKSUM = "checksum";
+    private static final String SETTLED_POSITION = "settled_position";
 
     /** Version 0.1.0 wrote the number in the digits of the default locale. */
     private static final String PART_PATTERN = "part-\\p{Nd}+\\.bin";
@@ -33,6 +34,9 @@ final class ManifestFile {
 
     static byte[] encodeManifest(Manifest manifest) {
         ObjectNode document = MAPPER.valueToTree(manifest);
+        if (manifest.formatVersion() <= Manifest.FORMAT_VERSION_WITHOUT_POSITION) {
+            document.remove(SETTLED_POSITION);
+        }
         return MAPPER.writerWithDefaultPrettyPrinter()
                 .writeValueAsBytes(document.put(CHECKSUM, computeChecksum(document)));
     }
@@ -58,6 +62,9 @@ final class ManifestFile {
             document.withObjectProperty("regions_by_keyspace");
             if (formatVersion == 1) {
                 document.putArray("purge_horizons");
+            }
+            if (formatVersion <= Manifest.FORMAT_VERSION_WITHOUT_POSITION) {
+                document.put(SETTLED_POSITION, 0);
             }
             Manifest manifest = MAPPER.treeToValue(document, Manifest.class);
             if (!manifest.clusterId().matches("[0-9a-f]{8}")

@@ -2,17 +2,22 @@ package io.causalkv.backup.repository;
 
 import io.causalkv.backup.Progress;
 import io.causalkv.backup.store.ObjectStore;
+import io.causalkv.backup.store.StoreRefusedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Deletes old backups, and then the objects that no other uses. It may be interrupted, and may run beside a backup. */
 public record Pruner(Repository repository, Progress progress) {
@@ -21,8 +26,17 @@ public record Pruner(Repository repository, Progress progress) {
     /** The groups are the directory of a segment or of contents, and the number of the backup that wrote the object. */
     private static final Pattern DATA_OBJECT = Pattern.compile("(data/([0-9]{8,18})/[^/]+)(/[^/]+)?");
 
-    /** With a dry run, what would be deleted. */
-    public record Result(List<Long> deletedNumbers, List<Long> keptNumbers, long objectCount, long byteCount) {}
+    /**
+     * With a dry run, what would be deleted.
+     *
+     * @param skippedStores for each regional store in which nothing was deleted, the reason
+     */
+    public record Result(
+            List<Long> deletedNumbers,
+            List<Long> keptNumbers,
+            long objectCount,
+            long byteCount,
+            List<String> skippedStores) {}
 
     /** Keeps the newest {@code keptCount} backups, at least one, and those whose cut is at or after {@code keptPosition}. */
     public Result pruneBackups(int keptCount, long keptPosition, boolean isDryRun) throws IOException {
@@ -38,24 +52,39 @@ public record Pruner(Repository repository, Progress progress) {
             keptNumbers.addFirst(number);
         }
         Set<String> usedDirectories = new HashSet<>();
+        Set<String> recordedUrls = new TreeSet<>();
         for (long number : keptNumbers.reversed()) {
             BackupSummary backup = repository.readSummary(number);
             usedDirectories.add(
                     backup.contentsName().substring(0, backup.contentsName().lastIndexOf('/')));
-            repository.readContents(backup).segments().forEach(segment -> usedDirectories.add(segment.name()));
+            BackupContents contents = repository.readContents(backup);
+            contents.segments().forEach(segment -> usedDirectories.add(segment.name()));
+            recordedUrls.addAll(contents.regionalUrls().values());
         }
-        var stores = new ArrayList<ObjectStore>();
-        for (String region : repository.getAddress().urlsByRegion().keySet()) {
-            repository.checkStore(region, repositoryId);
-            stores.add(repository.getStore(region));
-        }
+        Set<String> currentUrls =
+                Set.copyOf(repository.getAddress().urlsByRegion().values());
         List<Long> deletedNumbers = numbers.subList(0, numbers.size() - keptNumbers.size());
+        for (long number : deletedNumbers) {
+            recordedUrls.addAll(findRegionalUrls(number));
+        }
+        recordedUrls.addAll(currentUrls);
+        var storesByUrl = new TreeMap<String, ObjectStore>();
+        var skippedStores = new ArrayList<String>();
+        for (String url : recordedUrls) {
+            String obstacle = findObstacle(url, repositoryId, currentUrls.contains(url));
+            if (obstacle == null) {
+                ObjectStore store = repository.openStore(url);
+                storesByUrl.put(store.getUrl(), store);
+            } else {
+                skippedStores.add(obstacle);
+            }
+        }
         for (long number : isDryRun ? List.<Long>of() : deletedNumbers) {
             repository.getMainStore().deleteObject(Repository.getSummaryName(number));
         }
         long newestNumber = numbers.isEmpty() ? 0 : numbers.getLast();
         var sizes = new LongSummaryStatistics();
-        for (ObjectStore store : stores.stream().distinct().toList()) {
+        for (ObjectStore store : storesByUrl.values()) {
             try (Stream<ObjectStore.Entry> objects = store.listObjects(Segment.DIRECTORY)) {
                 objects.filter(object -> isUnused(object.name(), newestNumber, usedDirectories))
                         .gather(Gatherers.mapConcurrent(
@@ -66,7 +95,33 @@ public record Pruner(Repository repository, Progress progress) {
                         });
             }
         }
-        return new Result(deletedNumbers, keptNumbers, sizes.getCount(), sizes.getSum());
+        return new Result(deletedNumbers, keptNumbers, sizes.getCount(), sizes.getSum(), skippedStores);
+    }
+
+    /** A backup that is about to be deleted may be damaged. */
+    private Collection<String> findRegionalUrls(long number) throws IOException {
+        try {
+            return repository
+                    .readContents(repository.readSummary(number))
+                    .regionalUrls()
+                    .values();
+        } catch (StoreRefusedException _) {
+            return List.of();
+        }
+    }
+
+    /** Returns why nothing may be deleted in the store at {@code url}, or null. Only a store that {@code isCurrent} must exist. */
+    private @Nullable String findObstacle(String url, long repositoryId, boolean isCurrent) throws IOException {
+        try {
+            ObjectStore store = repository.openStore(url);
+            Repository.checkStore(store, repositoryId);
+            return StoreOwner.findConflict(store, repository.getMainStore());
+        } catch (IOException | IllegalArgumentException e) {
+            if (isCurrent) {
+                throw e;
+            }
+            return e.getMessage();
+        }
     }
 
     /** A running backup uses only its own objects, and those of the newest complete one. */

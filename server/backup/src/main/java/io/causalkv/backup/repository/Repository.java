@@ -84,6 +84,11 @@ public final class Repository implements AutoCloseable {
                 throw new IllegalArgumentException(
                         getStore(region).describeObject("") + " belongs to another repository; use another URL");
             }
+            StoreOwner.claimStore(getStore(region), getMainStore());
+            String conflict = StoreOwner.findConflict(getStore(region), getMainStore());
+            if (conflict != null) {
+                throw new IllegalArgumentException(conflict);
+            }
         }
         return identity;
     }
@@ -98,7 +103,10 @@ public final class Repository implements AutoCloseable {
 
     /** Throws unless this machine finds, in the store of {@code region}, the repository that a command has found. */
     public void checkStore(String region, long expectedId) throws IOException {
-        ObjectStore store = getStore(region);
+        checkStore(getStore(region), expectedId);
+    }
+
+    static void checkStore(ObjectStore store, long expectedId) throws IOException {
         String advice = " on this machine. Every node must see the same store at that URL";
         try {
             if (readIdentity(store).id != expectedId) {
@@ -242,7 +250,7 @@ public final class Repository implements AutoCloseable {
         address = address.addRegions(contents.regionalUrls());
     }
 
-    private ObjectStore openStore(String url) {
+    synchronized ObjectStore openStore(String url) {
         return storesByUrl.computeIfAbsent(url, _ -> StoreUrl.openStore(url, address.credentials()));
     }
 

@@ -83,6 +83,11 @@ public record DirectoryStore(Path root) implements ObjectStore {
     }
 
     @Override
+    public String getUrl() {
+        return "file://" + root.normalize();
+    }
+
+    @Override
     public String describeObject(String name) {
         return "file://" + root.resolve(name);
     }

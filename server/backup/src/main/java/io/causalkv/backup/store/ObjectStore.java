@@ -21,6 +21,9 @@ public interface ObjectStore extends ObjectSink, AutoCloseable {
     /** Returns all objects below {@code directory}. The stream must be closed, and throws {@link java.io.UncheckedIOException}. */
     Stream<Entry> listObjects(String directory) throws IOException;
 
+    /** Returns a normalized URL, which no other store has. */
+    String getUrl();
+
     /** Returns the URL of an object, for messages. */
     String describeObject(String name);
 

@@ -38,11 +38,13 @@ final class S3Store implements ObjectStore {
     private static final Set<Integer> TRANSIENT_CLIENT_ERRORS = Set.of(408, 409, 429);
 
     private final S3Client client;
+    private final URI endpoint;
     private final String bucket;
     private final String prefix;
 
     /** {@code prefix} is empty, or ends with a slash. */
     S3Store(URI endpoint, String region, S3Credentials credentials, String bucket, String prefix) {
+        this.endpoint = endpoint;
         this.bucket = bucket;
         this.prefix = prefix;
         client = S3Client.builder()
@@ -120,6 +122,11 @@ final class S3Store implements ObjectStore {
                 "delete",
                 name,
                 () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+    }
+
+    @Override
+    public String getUrl() {
+        return describeObject("") + "?endpoint=" + endpoint.toString().replaceAll("/+$", "");
     }
 
     @Override

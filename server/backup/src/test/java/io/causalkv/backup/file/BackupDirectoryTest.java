@@ -82,7 +82,7 @@ class BackupDirectoryTest {
         String intact = readManifestWithoutChecksum();
 
         for (String damaged : List.of(
-                intact.replace("\"format_version\" : 2", "\"format_version\" : 3"),
+                intact.replace("\"format_version\" : 2", "\"format_version\" : 4"),
                 intact.replace("part-00000.bin", "../part-00000.bin"),
                 intact.replaceFirst("\"item_count\" : 1", "\"item_count\" : 2"),
                 intact.replace("\"parts\"", "\"other\""),
@@ -174,6 +174,21 @@ class BackupDirectoryTest {
                         .replaceFirst(",\\s*\"purge_horizons\" : \\[ 50 ]", ""));
         assertThat(directory.readManifest().purgeHorizons()).isEmpty();
         assertThat(readBackup()).extracting(Item::key).containsExactly(ITEM.key());
+    }
+
+    @Test
+    void hasASettledPositionOnlyInFormatVersion3() throws IOException {
+        writeBackup(List.of(ITEM), 1 << 20);
+        Manifest manifest = new BackupDirectory(path).readManifest();
+        assertThat(path.resolve("manifest.json"))
+                .content()
+                .contains("\"format_version\" : 2")
+                .doesNotContain("settled");
+
+        Files.write(path.resolve("manifest.json"), ManifestFile.encodeManifest(manifest.withSettledPosition(70)));
+
+        assertThat(path.resolve("manifest.json")).content().contains("\"format_version\" : 3");
+        assertThat(new BackupDirectory(path).readManifest().settledPosition()).isEqualTo(70);
     }
 
     private void writeBackup(List<Item> items, int bufferBytes) throws IOException {

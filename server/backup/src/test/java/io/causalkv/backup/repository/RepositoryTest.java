@@ -2,6 +2,7 @@ package io.causalkv.backup.repository;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.causalkv.backup.Progress;
@@ -23,13 +24,17 @@ import io.causalkv.topology.placement.NodeAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepositoryTest {
     private static final ClusterMap MAP =
@@ -65,6 +70,50 @@ class RepositoryTest {
         assertThat(List.of(shared, replaced, abandoned, running))
                 .filteredOn(segment -> Files.exists(directory.resolve("repository/" + segment.name())))
                 .containsExactly(shared, running);
+    }
+
+    /** The regional store is the original's main store, or a separate one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"repository", "europe"})
+    void neitherPrunesNorContinuesACopyInTheStoreOfTheOriginal(String regionalName) throws IOException {
+        Map<String, String> regionalUrls = Map.of("eu", getUrl(regionalName));
+        repository = openRepository("repository", regionalUrls);
+        repository.initializeStores(MAP.getClusterId());
+        Segment segment = commitRegionalBackup(1, regionalUrls);
+        commitRegionalBackup(2, regionalUrls);
+        copyDirectory(directory.resolve("repository"), directory.resolve("copy"));
+        Repository copy = openRepository("copy", Map.of());
+
+        Pruner.Result result = new Pruner(copy, Progress.IGNORED).pruneBackups(1, Long.MAX_VALUE, false);
+
+        assertThat(directory.resolve(regionalName + "/" + segment.name() + "/eu.sst"))
+                .exists();
+        assertThat(repository.readContents(repository.readSummary(1)).segments())
+                .containsExactly(segment);
+        assertThat(copy.listNumbers()).containsExactly(2L);
+        assertThat(result.skippedStores()).singleElement().asString().contains(regionalName);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> copy.initializeStores(MAP.getClusterId()))
+                .withMessageContaining("--regional-store");
+
+        new Pruner(openRepository("repository", Map.of()), Progress.IGNORED).pruneBackups(1, Long.MAX_VALUE, false);
+        assertThat(directory.resolve(regionalName + "/" + segment.name())).doesNotExist();
+    }
+
+    @Test
+    void prunesTheEarlierStoreOfARegion() throws IOException {
+        var segments = new ArrayList<Segment>();
+        for (String regionalName : List.of("earlier", "later")) {
+            Map<String, String> regionalUrls = Map.of("eu", getUrl(regionalName));
+            repository = openRepository("repository", regionalUrls);
+            repository.initializeStores(MAP.getClusterId());
+            segments.add(commitRegionalBackup(segments.size() + 1, regionalUrls));
+        }
+
+        new Pruner(openRepository("repository", Map.of()), Progress.IGNORED).pruneBackups(1, Long.MAX_VALUE, false);
+
+        assertThat(directory.resolve("earlier/" + segments.getFirst().name())).doesNotExist();
+        assertThat(directory.resolve("later/" + segments.getLast().name())).exists();
     }
 
     @Test
@@ -135,6 +184,31 @@ class RepositoryTest {
         assertThat(file.isInsideLocators(child)).isFalse();
         assertThat(file.overlapsLocators(child)).isTrue();
         assertThat(file.overlapsLocators(SPLIT_MAP.getLocators(_ -> false))).isFalse();
+    }
+
+    private String getUrl(String name) {
+        return "file://" + directory.resolve(name);
+    }
+
+    private Repository openRepository(String name, Map<String, String> regionalUrls) {
+        return new Repository(RepositoryAddress.of(getUrl(name), regionalUrls, S3Credentials.NONE));
+    }
+
+    /** Returns the backup's only segment, which has one object in the regional store. */
+    private Segment commitRegionalBackup(long number, Map<String, String> regionalUrls) throws IOException {
+        Segment segment = writeSegment(number, true);
+        repository.getStore("eu").putObject(segment.name() + "/eu.sst", new byte[1]);
+        repository.commitBackup(
+                number, new BackupContents(MAP, CHAIN, List.of(segment), Routes.MAIN_STORE, regionalUrls), CUT);
+        return segment;
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> files = Files.walk(source)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, target.resolve(source.relativize(file)));
+            }
+        }
     }
 
     private static BackupContents createContents(Segment... segments) {

@@ -5,6 +5,9 @@ import io.causalkv.core.map.LocatorSet;
 import io.causalkv.core.map.Shard;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,16 @@ public record BackupChain(List<ShardProgress> shards, Dependencies dependencies,
     /** Returns this chain without the exports of {@code shardId}. */
     public BackupChain restartShard(int shardId) {
         return replaceShard(shardId, new ShardProgress(nextGeneration, null, 0, 0), dependencies, nextGeneration + 1);
+    }
+
+    /** Returns the position up to which a complete backup has every write of the shards whose ids pass {@code shardFilter}. */
+    public long findSettledPosition(IntPredicate shardFilter) {
+        return IntStream.range(0, shards.size())
+                .filter(shardFilter)
+                .mapToLong(shardId ->
+                        Objects.requireNonNull(shards.get(shardId).cursor).findMinPosition())
+                .min()
+                .orElse(0);
     }
 
     /** Returns the position above which {@code nodeId} must keep its tombstones for the next cuts. */

@@ -36,11 +36,16 @@ public record SettledCursor(long position, List<LaggingStream> laggingStreams, l
         return new SettledCursor(position, List.copyOf(laggingStreams), findResetPosition(state, replica));
     }
 
-    static long findResetPosition(DurableState state, Replica replica) {
+    /** Returns whether rows of {@code replica} may have changed outside the streams since the reader has read them. */
+    boolean precedesReset(DurableState state, Replica replica) {
+        return findResetPosition(state, replica) > resetPosition
+                || position <= state.getHolds().getIngestions().findLastEnd();
+    }
+
+    private static long findResetPosition(DurableState state, Replica replica) {
         ShardLoss loss = replica.getLoss();
         long lossPosition = Math.max(Math.max(loss.recordedThrough(), loss.acceptedThrough()), loss.offeredAtMicros());
-        return state.getHolds().listHolds().stream()
-                .filter(PurgeHold::isIngestion)
+        return state.getHolds().getIngestions().getHolds().stream()
                 .mapToLong(PurgeHold::maxTimestamp)
                 .reduce(Math.max(lossPosition, state.getClockEpochMicros()), Math::max);
     }

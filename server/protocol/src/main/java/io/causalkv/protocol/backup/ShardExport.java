@@ -6,7 +6,6 @@ import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.backup.ExportException.Kind;
 import io.causalkv.protocol.host.VersionStore;
-import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.DurableState;
@@ -149,7 +148,8 @@ public final class ShardExport {
         checkState(replica.hasAllRows(), "it has damaged or missing key ranges");
         checkState(!replica.getLoss().isOpen(), "the shard may have lost writes; see 'causalkv status'");
         checkState(
-                state.getHolds().getActiveHolds().stream().noneMatch(PurgeHold::isIngestion),
+                state.getSettleFrontier().getTimestamp()
+                        > state.getHolds().getIngestions().findLastEnd(),
                 "a restore is unfinished; see 'causalkv imports list'");
         return replica;
     }
@@ -169,7 +169,7 @@ public final class ShardExport {
 
     private void openCutIfReady(Replica replica, SettledCursor cursor) {
         long sincePosition = cursor.findSincePosition(replica);
-        if (SettledCursor.findResetPosition(state, replica) > cursor.resetPosition()) {
+        if (cursor.precedesReset(state, replica)) {
             throw createFailure(
                     "a loss, a restore or a restart of cluster time has followed the last backup", Kind.RESET);
         }

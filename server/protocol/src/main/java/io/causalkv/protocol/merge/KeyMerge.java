@@ -1,8 +1,10 @@
 package io.causalkv.protocol.merge;
 
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.protocol.message.SourceState;
 import io.causalkv.protocol.model.DeleteProof;
+import io.causalkv.protocol.model.Ingestions;
 import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.protocol.model.SourceRow;
@@ -26,6 +28,7 @@ public final class KeyMerge {
     private final int memberCount;
     private final long lastAcceptanceMicros;
     private final long memberPurgeHorizon;
+    private final Ingestions ingestions;
     /** Above every purged delete, and above the members' horizons, so that none purges such a tombstone before all have it. */
     private final long tombstonePosition;
 
@@ -36,6 +39,7 @@ public final class KeyMerge {
     public KeyMerge(List<SourceState> sources, int memberCount) {
         this.sources = sources;
         this.memberCount = memberCount;
+        ingestions = new Ingestions(sources.stream().flatMap(source -> source.ingestions().stream()));
         lastAcceptanceMicros = getStatus(0).loss().acceptedThrough();
         memberPurgeHorizon = IntStream.range(0, memberCount)
                 .mapToLong(index -> getStatus(index).purgeHorizon())
@@ -81,7 +85,7 @@ public final class KeyMerge {
         if (winner.isTombstone()
                 || winner.version().getWriteTime() > memberPurgeHorizon
                 || sources.stream()
-                        .flatMap(source -> source.proofs().stream())
+                        .flatMap(source -> streamProofs(source, winner.key()))
                         .anyMatch(proof -> proof.settledThrough() >= memberPurgeHorizon
                                 && proof.ranges().contains(winner.key().getLocator()))) {
             return OptionalInt.empty();
@@ -150,8 +154,14 @@ public final class KeyMerge {
                         .noneMatch(own -> (own.state() == SourceRow.State.STORED
                                         && !own.row().isTombstone())
                                 || own.row().version().equals(row.version())))
-                .anyMatch(index -> sources.get(index).proofs().stream()
+                .anyMatch(index -> streamProofs(sources.get(index), row.key())
                         .anyMatch(proof -> proof.settledThrough() >= minSettledThrough && proof.coversRow(row)));
+    }
+
+    /** Omits the proofs from before a restore of the keyspace of {@code key}, whose rows have older positions. */
+    private Stream<DeleteProof> streamProofs(SourceState source, Key key) {
+        long ingestionEnd = ingestions.findEnd(key);
+        return source.proofs().stream().filter(proof -> proof.settledThrough() > ingestionEnd);
     }
 
     /** Returns whether a member has passed the entry without it. Otherwise the stream decides and delivers it. */

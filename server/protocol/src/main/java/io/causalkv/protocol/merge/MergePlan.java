@@ -25,6 +25,13 @@ record MergePlan(ClusterMap map, List<SourceState> states, int memberCount) {
         return states.stream().limit(memberCount).map(SourceState::getMember);
     }
 
+    /** In a map that a reset of the control plane has abandoned, the shard's id may name only a part of its keys. */
+    List<SourceState> listStatesWithValidProofs() {
+        return states.stream()
+                .map(state -> map.getProperties().isAbandoned(state.epoch()) ? state.withoutProofs() : state)
+                .toList();
+    }
+
     boolean hasNewerMap() {
         return states.stream().anyMatch(state -> state.epoch() > map.getEpoch());
     }

@@ -166,7 +166,7 @@ public final class ShardMerge {
                 return continueWith(this::inspectSources);
             }
             LocatorSet locators = plan.getRanges().restrictLocators(map.getLocators(id -> id == shardId));
-            var pass = new FillPass(group, opened.states(), locators, maxBatchRowCount);
+            var pass = new FillPass(group, opened.listStatesWithValidProofs(), locators, maxBatchRowCount);
             return continueWith(() -> fillMembers(plan, pass));
         });
     }

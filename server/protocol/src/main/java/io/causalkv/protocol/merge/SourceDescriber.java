@@ -47,7 +47,8 @@ public record SourceDescriber(
                 !isRemoved && !isSalvaging,
                 replica != null && verifier.isVerified() && node.clock().isEstablished()
                         ? describeMember(replica)
-                        : null);
+                        : null,
+                state.getHolds().getIngestions().getHolds());
     }
 
     private List<DeleteProof> listProofs(Replica replica) {

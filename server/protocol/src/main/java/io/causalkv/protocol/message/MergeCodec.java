@@ -9,6 +9,7 @@ import static io.causalkv.core.wire.Fields.writeList;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.protocol.model.DeleteProof;
+import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.SettledRows;
 import io.causalkv.protocol.model.SourceRow;
 import io.netty.buffer.ByteBuf;
@@ -139,6 +140,10 @@ public final class MergeCodec {
         });
         output.writeBoolean(state.hasAllAcknowledgedWrites()).writeBoolean(state.mayLearnOfRemoval());
         ReplicaFields.writeNullable(output, state.member(), MergeCodec::writeMember);
+        // A command of release 0.4.0 refuses this field. It would take the restored rows for deleted ones.
+        if (!state.ingestions().isEmpty()) {
+            writeList(output, state.ingestions(), PurgeHold::writeHold);
+        }
     }
 
     private static SourceState readState(ByteBuf input) {
@@ -155,7 +160,8 @@ public final class MergeCodec {
                                 buffer.readLong())),
                 input.readBoolean(),
                 input.readBoolean(),
-                ReplicaFields.readNullable(input, MergeCodec::readMember));
+                ReplicaFields.readNullable(input, MergeCodec::readMember),
+                input.isReadable() ? readList(input, PurgeHold::readHold) : List.of());
     }
 
     private static void writeMember(ByteBuf output, SourceState.MemberState member) {

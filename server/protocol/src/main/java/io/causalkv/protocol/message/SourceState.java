@@ -2,7 +2,9 @@ package io.causalkv.protocol.message;
 
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.protocol.model.DeleteProof;
+import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.ReplicaStatus;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasAllAcknowledgedWrites whether the node was removed as dead, and still has every write that it acknowledged
  * @param mayLearnOfRemoval whether the node receives maps, of which none has removed it as dead and dropped its replica yet
  * @param member null unless the source is a running member of the shard that knows the cluster time
+ * @param ingestions the repository restores of which the node has heard
  */
 public record SourceState(
         int nodeId,
@@ -23,7 +26,8 @@ public record SourceState(
         List<DeleteProof> proofs,
         boolean hasAllAcknowledgedWrites,
         boolean mayLearnOfRemoval,
-        @Nullable MemberState member) {
+        @Nullable MemberState member,
+        List<PurgeHold> ingestions) {
     public static final int NO_NODE = -1;
 
     /**
@@ -45,8 +49,26 @@ public record SourceState(
         }
     }
 
-    public static SourceState createForBackup(List<DeleteProof> proofs) {
-        return new SourceState(NO_NODE, 0, 0, proofs, false, false, null);
+    /**
+     * Returns the state of a backup, which is the same for all shards because its shard ids may name other keys. Its cut proves
+     * nothing: the stream of a node that was down ends earlier, and may go on with a result whose timestamp is old.
+     *
+     * @param purgeHorizons those of the backup's shards, or none if it proves no delete
+     * @param settledPosition the backup has every write up to it. With 0, the lowest horizon takes its place
+     */
+    public static SourceState createForBackup(List<Long> purgeHorizons, long settledPosition) {
+        List<DeleteProof> proofs = purgeHorizons.isEmpty()
+                ? List.of()
+                : List.of(new DeleteProof(
+                        LocatorRanges.FULL,
+                        Collections.max(purgeHorizons),
+                        settledPosition > 0 ? settledPosition : Collections.min(purgeHorizons)));
+        return new SourceState(NO_NODE, 0, 0, proofs, false, false, null, List.of());
+    }
+
+    public SourceState withoutProofs() {
+        return new SourceState(
+                nodeId, incarnation, epoch, List.of(), hasAllAcknowledgedWrites, mayLearnOfRemoval, member, ingestions);
     }
 
     public MemberState getMember() {

@@ -7,6 +7,7 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.ShardCursor;
+import io.causalkv.protocol.model.Ingestions;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.request.Refusal;
@@ -102,15 +103,24 @@ public final class FeedService {
                         "keyspace '" + keyspace + "' has no change feed; run 'causalkv topology set-keyspace "
                                 + keyspace + " --change-feed-hours 24'");
             }
+            long ingestionEnd = node.state().getHolds().getIngestions().findEnd(request.key());
+            if (ingestionEnd == Ingestions.UNFINISHED) {
+                return Refusal.of(
+                        ErrorCode.REPLICA_BEHIND,
+                        "a restore into keyspace '" + request.key().getKeyspace()
+                                + "' is unfinished; see 'causalkv imports list'");
+            }
             if (cursor == null) {
                 // The streams of a new cluster begin at positions that are no time, and that no retention reaches.
                 long minPosition =
                         Math.max(replica.getPurgeHorizon(), node.clock().getTimeMicros() / 2);
-                return ChangedKeyLister.computePosition(node, replica) > minPosition
+                return ChangedKeyLister.computePosition(node, replica) > Math.max(minPosition, ingestionEnd)
                         ? null
                         : refuseAsBehind("has not settled a recent position yet");
             }
-            return checkCursor(replica, cursor);
+            return cursor.getOldestPosition() <= ingestionEnd
+                    ? refuseAsExpired("a backup has been restored into the keyspace")
+                    : checkCursor(replica, cursor);
         }
 
         private @Nullable Refusal checkCursor(Replica replica, ShardCursor cursor) {

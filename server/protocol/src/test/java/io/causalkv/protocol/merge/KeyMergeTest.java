@@ -8,6 +8,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.protocol.message.SourceState;
 import io.causalkv.protocol.model.DeleteProof;
+import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.ReplicaPhase;
 import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.model.Row;
@@ -16,9 +17,12 @@ import io.causalkv.protocol.model.SourceRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Checks every merge of up to three copies of a history of up to four puts and deletes, or three with results of transactions, with every order of versions against
@@ -69,6 +73,22 @@ class KeyMergeTest {
         assertThat(fillCopies(copies)).extracting(Copy::row).containsOnly(result);
     }
 
+    @ParameterizedTest
+    @CsvSource({"carts,20,true", "carts,19,false", "carts,0,true", "orders,20,false", "orders,0,false"})
+    void ignoresAProofOnlyIfItPrecedesARestoreOfTheKeyspace(String keyspace, long endPosition, boolean isKept) {
+        var row = new Row(KEY, new Version(5, 0), new byte[1], 6, List.of());
+        PurgeHold hold = PurgeHold.createIngestion("backup", "", 15, Set.of(keyspace));
+        SourceState member = describeMember(
+                new Copy(row, List.of(), row),
+                List.of(endPosition == PurgeHold.ACTIVE ? hold : hold.withEnd(endPosition)));
+        SourceState backup = SourceState.createForBackup(List.of(10L), 20);
+
+        KeyMerge.Difference difference = new KeyMerge(List.of(member, backup), 1)
+                .mergeKey(List.of(List.of(SourceRow.createStored(row, Context.EMPTY)), List.of()));
+
+        assertThat(difference == null).isEqualTo(isKept);
+    }
+
     private static void checkCopies(List<Copy> copies) {
         Version expected = findValueVersion(copies.stream()
                 .map(Copy::evidence)
@@ -94,7 +114,10 @@ class KeyMergeTest {
 
     private static List<Copy> fillCopies(List<Copy> copies) {
         KeyMerge.Difference difference = new KeyMerge(
-                        copies.stream().map(KeyMergeTest::describeMember).toList(), copies.size())
+                        copies.stream()
+                                .map(copy -> describeMember(copy, List.of()))
+                                .toList(),
+                        copies.size())
                 .mergeKey(copies.stream()
                         .map(copy -> copy.row() == null
                                 ? List.<SourceRow>of()
@@ -108,10 +131,17 @@ class KeyMergeTest {
         return filled;
     }
 
-    private static SourceState describeMember(Copy copy) {
+    private static SourceState describeMember(Copy copy, List<PurgeHold> ingestions) {
         var status = new ReplicaStatus(0, 0, ReplicaPhase.OPEN, ShardLoss.NONE, true, 0, List.of(), 0, List.of());
         return new SourceState(
-                0, 0, 0, copy.proofs(), false, true, new SourceState.MemberState(status, List.of(), true, 0, false, 0));
+                0,
+                0,
+                0,
+                copy.proofs(),
+                false,
+                true,
+                new SourceState.MemberState(status, List.of(), true, 0, false, 0),
+                ingestions);
     }
 
     private static Version findValueVersion(Row row) {

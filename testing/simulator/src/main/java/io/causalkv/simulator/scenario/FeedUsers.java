@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,8 @@ public final class FeedUsers {
     private final WriteLedger ledger;
     private final SeededRandom random;
     private final long retentionSeconds;
-    private final boolean mayAcceptLosses;
+    private final String keyspace;
+    private final BooleanSupplier mayExpire;
     private final List<SimulatedClient> clients;
     private final List<Group> groups = new ArrayList<>();
 
@@ -50,17 +52,19 @@ public final class FeedUsers {
     private boolean isDraining;
     private long drainPosition;
 
-    /** Opens the feeds within {@code durationMicros}. */
+    /** Opens the feeds within {@code durationMicros}. {@code mayExpire} tells whether a loss or a restore may have ended a cursor. */
     public FeedUsers(
             SimulatedCluster cluster,
             WriteLedger ledger,
+            String keyspace,
             long durationMicros,
             long retentionSeconds,
-            boolean mayAcceptLosses) {
+            BooleanSupplier mayExpire) {
         this.cluster = cluster;
         this.ledger = ledger;
         this.retentionSeconds = retentionSeconds;
-        this.mayAcceptLosses = mayAcceptLosses;
+        this.keyspace = keyspace;
+        this.mayExpire = mayExpire;
         environment = cluster.getEnvironment();
         random = environment.random().splitSource();
         clients = cluster.getMap().getSites().stream()
@@ -124,14 +128,14 @@ public final class FeedUsers {
 
         void openFeed() {
             checker = null;
-            createSession().openFeed(ScenarioGenerator.KEYSPACE, start, Callback.of(this::startConsumers, failure -> {
+            createSession().openFeed(keyspace, start, Callback.of(this::startConsumers, failure -> {
                 lastOutcome = failure;
                 environment.events().scheduleAfter(300 * EventQueue.MILLISECOND, this::openFeed);
             }));
         }
 
         private void startConsumers(FeedCursor cursor) {
-            var opened = new FeedChecker(ledger, cluster, ScenarioGenerator.KEYSPACE, start);
+            var opened = new FeedChecker(ledger, cluster, keyspace, start);
             checker = opened;
             activeCount = random.nextInt(1, 4);
             cursor.divideCursor(activeCount).forEach(part -> new FeedConsumer(this, opened, part).scheduleRead());
@@ -221,7 +225,7 @@ public final class FeedUsers {
                 // A session from before an accepted loss gets DATA_LOST for good.
                 session = failure.code() == ErrorCode.DATA_LOST ? createSession() : session;
                 scheduleRead();
-            } else if (!mayAcceptLosses && !hasPassedRetention()) {
+            } else if (!mayExpire.getAsBoolean() && !hasPassedRetention()) {
                 throw new Violation(
                         Violation.Kind.UNAVAILABLE, "a cursor within the retention has expired: " + failure);
             } else if (checker.equals(group.checker)) {

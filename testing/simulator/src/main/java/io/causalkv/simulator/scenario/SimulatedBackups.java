@@ -4,6 +4,7 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.protocol.NodeDiagnostics;
@@ -13,7 +14,9 @@ import io.causalkv.protocol.backup.BackupRun;
 import io.causalkv.protocol.backup.ExportException;
 import io.causalkv.protocol.backup.ShardExport;
 import io.causalkv.protocol.message.LogRecord.BackupHold;
+import io.causalkv.protocol.message.SourceState;
 import io.causalkv.protocol.model.Row;
+import io.causalkv.protocol.model.SourceRow;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.CausalPast;
@@ -22,6 +25,7 @@ import io.causalkv.simulator.oracle.WriteLedger;
 import io.causalkv.simulator.runtime.Environment;
 import io.causalkv.simulator.runtime.SeededRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +48,7 @@ public final class SimulatedBackups {
     private final CutChecker checker;
     private final SeededRandom random;
     private final List<Segment> segments = new ArrayList<>();
+    private final List<RecordedSource> sources = new ArrayList<>();
     private final long scanBytes;
 
     private BackupChain chain = BackupChain.EMPTY;
@@ -89,6 +94,11 @@ public final class SimulatedBackups {
 
     public Map<Key, Row> getLastRows() {
         return lastRows;
+    }
+
+    /** Returns each complete backup, as {@code restore --lost-shards} reads it. */
+    public List<RecordedSource> listSources() {
+        return List.copyOf(sources);
     }
 
     /** Returns the number of scans so far. An incremental backup adds none. */
@@ -155,11 +165,27 @@ public final class SimulatedBackups {
             }
         }
         lastRows = rowsByKey;
+        sources.add(createSource(cut.position()));
         boolean isComplete = cut.incompleteOrigins().isEmpty();
         environment.traceOperation(() -> "backup " + cut + " of " + chain);
         environment.counters().incrementSum(isComplete ? "backup.complete_cuts" : "backup.incomplete_cuts");
         checker.checkCut(isComplete ? acknowledgedPast : ledger.createEmptyPast(), rowsByKey, cut.position());
         sendHolds(nodeId -> chain.findHoldPosition(map, nodeId), Long.MAX_VALUE);
+    }
+
+    private RecordedSource createSource(long cutPosition) {
+        var copy = new RecordedSource.ShardCopy(
+                SourceState.createForBackup(
+                        chain.shards().stream()
+                                .map(BackupChain.ShardProgress::purgeHorizon)
+                                .toList(),
+                        chain.findSettledPosition(_ -> true)),
+                lastRows.values().stream()
+                        .sorted(Comparator.comparing(Row::key))
+                        .map(row -> SourceRow.createStored(
+                                Row.of(row.key(), row, cutPosition, List.of()), Context.of(0, cutPosition)))
+                        .toList());
+        return new RecordedSource("the backup at " + cutPosition, _ -> copy);
     }
 
     private void sendHolds(IntToLongFunction positionByNodeId, long expiryPosition) {

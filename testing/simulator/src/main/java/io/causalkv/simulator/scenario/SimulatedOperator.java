@@ -36,6 +36,7 @@ public final class SimulatedOperator {
     private final BitSet busyShardIds = new BitSet();
     private boolean hasRestartedNode;
     private boolean allowsOutdatedSources;
+    private List<RecordedSource> recordedSources = List.of();
 
     private record Command(
             ShardMerge merge,
@@ -51,6 +52,12 @@ public final class SimulatedOperator {
 
     public SimulatedOperator allowOutdatedSources() {
         allowsOutdatedSources = true;
+        return this;
+    }
+
+    /** Every merge reads {@code sources} too. Each serves one merge at a time. */
+    public SimulatedOperator setRecordedSources(List<RecordedSource> sources) {
+        recordedSources = sources;
         return this;
     }
 
@@ -90,7 +97,9 @@ public final class SimulatedOperator {
                 cluster.getMap(),
                 shardId,
                 random.nextLong(),
-                nodes.stream().map(SimulatedNode::toString).toList(),
+                Stream.concat(nodes.stream(), recordedSources.stream())
+                        .map(Object::toString)
+                        .toList(),
                 allowsOutdatedSources,
                 random.drawOne(3, Integer.MAX_VALUE));
         var command = new Command(merge, nodes, isDelivered, new CompletableFuture<>());
@@ -155,6 +164,11 @@ public final class SimulatedOperator {
             }
         };
         round.requestsBySourceIndex().forEach((index, request) -> {
+            if (index >= command.nodes.size()) {
+                replies.put(
+                        index, recordedSources.get(index - command.nodes.size()).handleRequest(request));
+                return;
+            }
             SimulatedNode node = command.nodes.get(index);
             boolean isSent = node.isRunning() && command.isDelivered.test(node, request.operation());
             if (isSent) {

@@ -1,0 +1,93 @@
+package io.causalkv.simulator.scenario;
+
+import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.core.map.Shard;
+import io.causalkv.protocol.message.MergeReply;
+import io.causalkv.protocol.message.MergeRequest;
+import io.causalkv.protocol.message.SourceState;
+import io.causalkv.protocol.model.SourceRow;
+import io.causalkv.simulator.host.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** A source of merges that does not change: a backup, or a snapshot of a volume. */
+public final class RecordedSource {
+    /** {@code rows} are in key order, and may include those of other shards. */
+    record ShardCopy(SourceState state, List<SourceRow> rows) {}
+
+    private final String name;
+    private final Function<List<Integer>, ShardCopy> copyByShardIds;
+    private List<SourceRow> unreadRows = List.of();
+
+    /** The argument of {@code copyByShardIds} is {@link MergeRequest#shardIds}. */
+    RecordedSource(String name, Function<List<Integer>, ShardCopy> copyByShardIds) {
+        this.name = name;
+        this.copyByShardIds = copyByShardIds;
+    }
+
+    /** Begins to read all shards of the running {@code node}. One whose read fails or is disturbed stays empty, and proves nothing. */
+    public static RecordedSource recordVolume(SimulatedNode node) {
+        Map<Integer, ShardCopy> copiesByShardId = new TreeMap<>();
+        List<Shard> shards = node.getProtocol().getMap().getShards();
+        for (Shard shard : shards) {
+            List<Integer> shardIds = List.of(shard.id());
+            copiesByShardId.put(shard.id(), new ShardCopy(SourceState.createForBackup(List.of(), 0), List.of()));
+            node.runAction(protocol -> protocol.getMergeService()
+                    .handleRequest(
+                            new MergeRequest(shardIds, 0, new MergeRequest.Open(LocatorRanges.FULL)),
+                            opened -> readPages(
+                                    node,
+                                    shardIds,
+                                    new ShardCopy(((MergeReply.State) opened).state(), new ArrayList<>()),
+                                    copiesByShardId)));
+        }
+        return new RecordedSource(
+                "a snapshot of " + node,
+                shardIds -> shardIds.stream()
+                        .filter(copiesByShardId::containsKey)
+                        .map(copiesByShardId::get)
+                        .findFirst()
+                        .orElseThrow());
+    }
+
+    MergeReply handleRequest(MergeRequest request) {
+        ShardCopy copy = copyByShardIds.apply(request.shardIds());
+        return switch (request.operation()) {
+            case MergeRequest.Describe _ -> new MergeReply.State(copy.state);
+            case MergeRequest.Open _ -> {
+                unreadRows = copy.rows;
+                yield new MergeReply.State(copy.state);
+            }
+            case MergeRequest.Read _ -> {
+                var page = new MergeReply.Page(unreadRows, List.of(), false);
+                unreadRows = List.of();
+                yield page;
+            }
+            default -> MergeReply.Status.DONE;
+        };
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    private static void readPages(
+            SimulatedNode node, List<Integer> shardIds, ShardCopy copy, Map<Integer, ShardCopy> copiesByShardId) {
+        node.runAction(protocol -> protocol.getMergeService()
+                .handleRequest(new MergeRequest(shardIds, 0, new MergeRequest.Read()), reply -> {
+                    if (reply instanceof MergeReply.Page page && !page.isOutdated()) {
+                        if (copy.rows.addAll(page.rows())) {
+                            readPages(node, shardIds, copy, copiesByShardId);
+                        } else {
+                            copiesByShardId.put(shardIds.getFirst(), copy);
+                            protocol.getMergeService()
+                                    .handleRequest(new MergeRequest(shardIds, 0, new MergeRequest.Close()), _ -> {});
+                        }
+                    }
+                }));
+    }
+}
