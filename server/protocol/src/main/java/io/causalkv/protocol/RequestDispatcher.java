@@ -76,7 +76,7 @@ final class RequestDispatcher {
         scans = new ScanService(node, readAdmission, compactor);
         lister = new PartitionLister(node, readAdmission, compactor);
         feeds = new FeedService(node, readAdmission, gets, compactor);
-        partitionTombstones = new PartitionTombstones(node, holds, readAdmission, gets);
+        partitionTombstones = new PartitionTombstones(node, holds, readAdmission, gets, peers);
         writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds, partitionTombstones);
         pendingImports = new PendingImports(node, partitionTombstones::isQuorumUnreachable);
         transactions = new TransactionService(node, consensus, readAdmission, writes, compactor);

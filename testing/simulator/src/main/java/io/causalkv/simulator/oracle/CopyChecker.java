@@ -40,6 +40,9 @@ public final class CopyChecker implements ClusterObserver {
     @Override
     public void handleWriteAcknowledged(SimulatedNode node, Request.Write request) {
         WriteRecord write = ledger.getWrite(request.key(), request.version(), request.value());
+        if (write.wasSkipped) {
+            return;
+        }
         // A member that has logged the write counts even if it lost its disk while its acknowledgment was in transit.
         List<SimulatedNode> members = listMembers(write.getKey());
         List<SimulatedNode> holders =

@@ -54,6 +54,9 @@ public final class WriteRecord {
     Outcome outcome = Outcome.PENDING;
     boolean wasRead;
     boolean isImported;
+
+    /** Whether a node has acknowledged this imported item without writing it, because a transaction had written its key. */
+    boolean wasSkipped;
     /** Whether no disk held the write when an operator accepted the loss. */
     boolean lossAccepted;
     /** The lowest map epoch under which an origin has logged the write. The groups of older maps do not apply to it. */

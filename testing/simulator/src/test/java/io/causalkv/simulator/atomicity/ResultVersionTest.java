@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Expiration;
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.transaction.Receipt;
@@ -174,6 +175,51 @@ class ResultVersionTest {
         mergeHold(hold.withAbsentDigests(Map.of(2, 8L)));
 
         assertThat(cluster.runTransaction(0, FIELD_INCREMENT).isApplied()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipsAnImportedItemWhoseKeyATransactionWroteBeforeItsLeaderKnewTheHold(boolean isField) {
+        Key key = isField ? createItemKey(0) : KEY;
+        Request.Write imported = cluster.createWrite(key, "100");
+        var otherItem = new Request.Write(0, createItemKey(1), encodeText("other"), imported.version(), Context.EMPTY);
+        cluster.runFor(10 * MILLISECOND);
+        cluster.runTransaction(0, Transaction.of(new Step.Add(key, 1)));
+        long timestamp = imported.version().timestamp();
+        cluster.nodes
+                .getNode(1)
+                .runAction(protocol -> protocol.getPurgeHolds()
+                        .mergeHold(PurgeHold.createActive("catalog", "", timestamp, timestamp, 1)));
+        cluster.runFor(100 * MILLISECOND);
+        assertRefusal(cluster.sendRequest(1, imported), ErrorCode.REPLICA_BEHIND);
+
+        cluster.runFor(3 * SECOND);
+        cluster.sendWrite(1, imported);
+        cluster.sendWrite(1, otherItem);
+        cluster.assertValueEverywhere(key, "1");
+        cluster.assertValueEverywhere(otherItem.key(), "other");
+    }
+
+    @Test
+    void refusesAnImportedItemWhileADecisionOnItsKeyIsOpen() {
+        Request.Write imported = cluster.createWrite(KEY, "100");
+        cluster.runFor(10 * MILLISECOND);
+        cluster.setDropFilter((_, receiverId, message) -> receiverId == 0 && message instanceof PeerMessage.Consensus);
+        cluster.startTransaction(0, INCREMENT);
+        cluster.runFor(100 * MILLISECOND);
+        cluster.setDropFilter((_, _, message) -> message instanceof PeerMessage.Consensus);
+        long timestamp = imported.version().timestamp();
+        cluster.nodes
+                .getNode(1)
+                .runAction(protocol -> protocol.getPurgeHolds()
+                        .mergeHold(PurgeHold.createActive("catalog", "", timestamp, timestamp, 1)));
+        cluster.runFor(3 * SECOND);
+        assertRefusal(cluster.sendRequest(1, imported), ErrorCode.REPLICA_BEHIND);
+
+        cluster.setDropFilter((_, _, _) -> false);
+        cluster.runFor(4 * SECOND);
+        cluster.sendWrite(1, imported);
+        cluster.assertValueEverywhere(KEY, "1");
     }
 
     @Test
