@@ -208,9 +208,24 @@ public final class ClientEngine {
 
     /** Reads up to {@code limit} changes from each shard of {@code cursor}. */
     public void readChanges(SessionState session, FeedCursor cursor, int limit, Callback<FeedPage> callback) {
+        readChanges(session, cursor, limit, addedBytes -> {}, callback);
+    }
+
+    /** As the method without a listener, which sees the size of each shard's page, and may end the read as in {@link #getValues}. */
+    public void readChanges(
+            SessionState session,
+            FeedCursor cursor,
+            int limit,
+            LongConsumer memoryListener,
+            Callback<FeedPage> callback) {
         if (checkLimit(limit, callback) && admitFanOut(session, callback)) {
-            startTask(
-                    new FeedRead(dispatcher, session, cursor, limit, dispatcher.callQuota.releaseOnOutcome(callback)));
+            startTask(new FeedRead(
+                    dispatcher,
+                    session,
+                    cursor,
+                    limit,
+                    memoryListener,
+                    dispatcher.callQuota.releaseOnOutcome(callback)));
         }
     }
 

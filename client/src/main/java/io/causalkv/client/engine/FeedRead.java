@@ -5,6 +5,7 @@ import io.causalkv.client.model.FeedCursor;
 import io.causalkv.client.model.FeedPage;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
@@ -14,11 +15,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
-/** Reads one page from each shard of a cursor. It fails if all shards do, or one does permanently. */
+/** Reads one page from each shard of a cursor. It fails if all shards do, or one does permanently for another cause than its loss. */
 final class FeedRead extends ShardFanOut<FeedPage> {
     private final FeedCursor cursor;
     private final int limit;
+    private final LongConsumer memoryListener;
 
     private final SortedMap<Integer, FeedCursor.Part> parts = new TreeMap<>();
     private final List<ReadResult> changes = new ArrayList<>();
@@ -26,10 +29,17 @@ final class FeedRead extends ShardFanOut<FeedPage> {
     private int pendingCount;
     private boolean isCaughtUp = true;
 
-    FeedRead(Dispatcher dispatcher, SessionState session, FeedCursor cursor, int limit, Callback<FeedPage> callback) {
+    FeedRead(
+            Dispatcher dispatcher,
+            SessionState session,
+            FeedCursor cursor,
+            int limit,
+            LongConsumer memoryListener,
+            Callback<FeedPage> callback) {
         super(dispatcher, session, callback);
         this.cursor = cursor;
         this.limit = limit;
+        this.memoryListener = memoryListener;
     }
 
     @Override
@@ -67,9 +77,19 @@ final class FeedRead extends ShardFanOut<FeedPage> {
     }
 
     private void addChanges(int shardId, FeedCursor.Part part, Reply.Changes reply) {
+        if (isFinished()) {
+            return;
+        }
+        int startIndex = changes.size();
         reply.changes()
                 .forEach(change ->
                         changes.add(new ReadResult(change.key(), change.version(), change.value(), change.expiry())));
+        try {
+            memoryListener.accept(ReadResult.countBytes(changes.subList(startIndex, changes.size())));
+        } catch (InvalidInputException e) {
+            abandonRead(new Failure(e.getCode(), String.valueOf(e.getMessage())));
+            return;
+        }
         parts.put(shardId, new FeedCursor.Part(part.shardCount(), Objects.requireNonNull(reply.cursor())));
         isCaughtUp &= reply.isCaughtUp();
         finishPart();
@@ -77,10 +97,17 @@ final class FeedRead extends ShardFanOut<FeedPage> {
 
     private void addFailure(Failure failure) {
         failures.add(failure);
-        if (!failure.code().isRetryable() || failures.size() == parts.size()) {
-            failCall(failure);
+        boolean concernsOneShard = failure.code().isRetryable() || failure.code() == ErrorCode.DATA_LOST;
+        if (!concernsOneShard || failures.size() == parts.size()) {
+            abandonRead(failure);
         }
         finishPart();
+    }
+
+    /** The other shards' requests still refer to this read. */
+    private void abandonRead(Failure failure) {
+        changes.clear();
+        failCall(failure);
     }
 
     private void finishPart() {

@@ -1,11 +1,13 @@
 package io.causalkv.client.model;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.Limits;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -43,5 +45,15 @@ public record ReadResult(Key key, @Nullable Version version, byte @Nullable [] v
     /** Returns the value decoded as UTF-8, or null if the key is absent or deleted. */
     public @Nullable String getText() {
         return value == null ? null : new String(value, StandardCharsets.UTF_8);
+    }
+
+    /** Returns the heap that {@code results} take, each with its own copy of its partition's key. */
+    public static long countBytes(List<ReadResult> results) {
+        long byteCount = 0;
+        for (ReadResult result : results) {
+            byteCount += Limits.computeItemBytes(
+                    result.key.getEncoded().length, result.value == null ? 0 : result.value.length);
+        }
+        return byteCount;
     }
 }

@@ -31,13 +31,11 @@ final class FeedCommands {
         }
         int consumerCount = arguments.size() == 5 ? parseConsumerCount(arguments.get(4)) : 1;
         execution.checkRight(key, Right.READ);
-        execution
-                .getEngine()
-                .openFeed(
-                        execution.getSession(),
-                        key.getKeyspace(),
-                        start,
-                        execution.replyWith(cursor -> createCursorsReply(cursor, consumerCount)));
+        execution.getEngine().openFeed(execution.getSession(), key.getKeyspace(), start, execution.replyWith(cursor -> {
+            RespValue reply = createCursorsReply(cursor, consumerCount);
+            execution.reserveMemory(reply.getByteCount());
+            return reply;
+        }));
     }
 
     /** {@code FEED DIVIDE consumer-count cursor...} */
@@ -57,11 +55,13 @@ final class FeedCommands {
         int limit = arguments.size() == 5 ? ScanOptions.parseCount(arguments.get(4)) : DEFAULT_COUNT;
         execution.checkRight(Key.of(cursor.keyspace(), ""), Right.READ);
         Consumer<FeedPage> onPage = page -> {
-            execution.reserveMemory(ReadCommands.countValueBytes(page.changes()));
             boolean hasExpiry = page.changes().stream().anyMatch(change -> change.expiry() != Versioned.NO_EXPIRY);
             execution.queryTime(hasExpiry, time -> execution.finishWith(createPageReply(page, time)));
         };
-        execution.getEngine().readChanges(execution.getSession(), cursor, limit, execution.handleWith(onPage));
+        execution
+                .getEngine()
+                .readChanges(
+                        execution.getSession(), cursor, limit, execution::reserveMemory, execution.handleWith(onPage));
     }
 
     private static FeedCursor parseCursor(byte[] argument) {

@@ -69,7 +69,7 @@ final class HashRange {
 
     private void readFields(KeyRange range) {
         scanner.scanPage(range, limit - fields.size(), page -> {
-            execution.reserveMemory(ReadCommands.countValueBytes(page.items()));
+            execution.reserveMemory(ReadResult.countBytes(page.items()));
             fields.addAll(page.items());
             KeyRange remainingRange = page.remainingRange();
             if (remainingRange == null || fields.size() == limit) {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * never become sites, so the mapping of a key is the same in every map of a cluster.
  */
 final class RedisKeys {
+    static final String EMPTY_FIELD_MESSAGE =
+            "a hash field cannot be empty, because the empty sort key holds the string";
+
     static final String DEFAULT_KEYSPACE = "redis";
     private static final byte[] EMPTY = {};
 
@@ -40,7 +43,7 @@ final class RedisKeys {
 
     static Key toFieldKey(byte[] redisKey, byte[] field) {
         if (field.length == 0) {
-            throw Fields.createMalformed("a hash field cannot be empty, because the empty sort key holds the string");
+            throw Fields.createMalformed(EMPTY_FIELD_MESSAGE);
         }
         return toKey(redisKey, field);
     }

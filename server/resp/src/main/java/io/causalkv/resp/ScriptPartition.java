@@ -1,6 +1,7 @@
 package io.causalkv.resp;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
@@ -60,6 +61,18 @@ final class ScriptPartition {
     }
 
     /**
+     * Returns the earliest absolute expiry that the script has set and then found pending, or {@link Versioned#NO_EXPIRY}. After
+     * it, the steps would have other results.
+     */
+    long findFirstPendingExpiry() {
+        return writeSteps.subList(0, Math.max(0, writeSteps.size() - 1)).stream()
+                .map(ScriptPartition::findExpiration)
+                .filter(expiration -> !expiration.isRelative() && expiration.micros() > nowMicros)
+                .mapToLong(Expiration::micros)
+                .reduce(Versioned.NO_EXPIRY, Math::min);
+    }
+
+    /**
      * Returns the reply to a command of the script, which may be an error that Redis gives too.
      *
      * @throws InvalidInputException if Redis would run the command, so that the script has no meaning without it
@@ -91,13 +104,23 @@ final class ScriptPartition {
         try {
             plan = factory.createPlan(arguments, time);
         } catch (InvalidInputException e) {
-            if (e.getCode() != ErrorCode.INVALID_REQUEST) {
+            if (e.getCode() != ErrorCode.INVALID_REQUEST || RedisKeys.EMPTY_FIELD_MESSAGE.equals(e.getMessage())) {
                 throw e;
             }
             return RespErrors.createError(e, false);
         }
         return plan.replyBuilder()
                 .apply(plan.steps().isEmpty() ? List.of() : runSteps(new Transaction(List.of(), plan.steps())));
+    }
+
+    private static Expiration findExpiration(Step step) {
+        return switch (step) {
+            case Step.Try attempt -> findExpiration(attempt.step());
+            case Step.Put put -> Objects.requireNonNullElse(put.expiration(), Expiration.NEVER);
+            case Step.SetExpiry change -> change.expiration();
+            case Step.ExpirePartition change -> change.expiration();
+            default -> Expiration.NEVER;
+        };
     }
 
     private List<StepResult> runSteps(Transaction transaction) {

@@ -3,12 +3,15 @@ package io.causalkv.resp;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.StepResult;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.server.security.Right;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -155,19 +158,26 @@ final class ScriptRun {
                 if (partition.getWriteSteps().isEmpty()) {
                     execution.finishWith(reply);
                 } else {
-                    commitWrites(partition.getWriteSteps(), snapshot.getFirst().number(), reply);
+                    commitWrites(partition, snapshot.getFirst().number(), reply);
                 }
             });
         });
     }
 
     /** As in Redis, the writes before an error of the script stay. */
-    private void commitWrites(List<Step> steps, long digest, RespValue reply) {
+    private void commitWrites(ScriptPartition partition, long digest, RespValue reply) {
         isInTransaction = true;
-        var unchanged = new Condition.PartitionUnchanged(steps.getFirst().key(), digest);
+        List<Step> steps = partition.getWriteSteps();
+        Key key = steps.getFirst().key();
+        var conditions = new ArrayList<Condition>(List.of(new Condition.PartitionUnchanged(key, digest)));
+        long expiry = partition.findFirstPendingExpiry();
+        if (expiry != Versioned.NO_EXPIRY
+                && FeatureLevels.hasLevel6(execution.getServer().getMap())) {
+            conditions.add(new Condition.TimeBefore(key, expiry));
+        }
         TransactionSender.sendTransaction(
                 execution,
-                new Transaction(List.of(unchanged), steps),
+                new Transaction(conditions, steps),
                 outcome -> {
                     if (outcome.isApplied()) {
                         execution.finishWith(reply);
@@ -196,7 +206,8 @@ final class ScriptRun {
         if (hasTimedOut && !isInTransaction) {
             throw new InvalidInputException(
                     ErrorCode.SNAPSHOT_CONTENDED,
-                    "the script has written nothing, because other scripts or writes of its key held it up for 5 s");
+                    "the script has written nothing, because for 5 s other scripts or writes of its key held it up, or an expiry"
+                            + " that it sets passed before its commit");
         }
     }
 }

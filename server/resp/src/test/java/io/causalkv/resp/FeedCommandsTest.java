@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.client.model.FeedCursor;
 import io.causalkv.client.model.FeedPage;
 import io.causalkv.client.model.ReadResult;
+import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
+import io.causalkv.core.Locator;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,46 @@ class FeedCommandsTest {
 
     private final Map<String, Object> mirror = new HashMap<>();
     private final Map<String, Object> expiries = new HashMap<>();
+
+    /** The partitions of both keyspaces have the same locators, and names of different lengths sort before and after. */
+    @Test
+    void namesNoKeyOfAKeyspaceWithTheSameTagInACursor() throws Exception {
+        try (var cluster = LocalCluster.startTemporary(
+                        TestClusters.createSmallOptions(
+                                "{name: test, sites: {a: {region: r}, b: {region: r}, c: {region: r}},"
+                                        + " keyspaces: {catalog: {replicas: 3, change_feed_hours: 1}}, default_keyspace: {replicas: 3}}"));
+                var client = new Jedis("127.0.0.1", TestClusters.getPort(cluster, "a"))) {
+            for (String prefix : List.of("t", "tenant-")) {
+                String foreign = IntStream.iterate(0, number -> number + 1)
+                        .mapToObj(number -> prefix + Integer.toString(number, 36))
+                        .filter(name -> Locator.computeTag(name) == Locator.computeTag("catalog"))
+                        .findFirst()
+                        .orElseThrow();
+                for (int index = 0; index < 3; index++) {
+                    client.hset(foreign + "/p" + index, Map.of("secret1", "v", "secret2", "v"));
+                }
+            }
+            client.set("catalog/p0", "public");
+            client.set("catalog/p1", "public");
+            client.set("catalog/unrelated", "public");
+            Thread.sleep(1500); // Only a scan of the store reaches the foreign keys.
+
+            String cursor =
+                    toCursors(runFeed(client, "CURSORS", "catalog", "COPY")).getFirst();
+            var changes = new ArrayList<Object>();
+            for (boolean isCaughtUp = false; !isCaughtUp || changes.size() < 3; ) {
+                var page = (List<?>) runFeed(client, "READ", cursor, "COUNT", "1");
+                cursor = (String) page.get(0);
+                changes.addAll((List<?>) page.get(1));
+                isCaughtUp = page.get(2).equals(1L);
+
+                assertThat(Base64.getUrlDecoder().decode(cursor)).asString().doesNotContain("secret", "tenant-");
+            }
+            assertThat(changes)
+                    .extracting(change -> (Object) ((List<?>) change).getFirst())
+                    .containsOnly("catalog/p0", "catalog/p1", "catalog/unrelated");
+        }
+    }
 
     @Test
     void mirrorsAKeyspaceThroughSeveralConsumersAndNodes() throws Exception {

@@ -75,6 +75,7 @@ class ScriptRunTest {
         local list = {} for index = 1, 2200 do list[index] = index end redis.pcall('HSET', KEYS[1], unpack(list)) | BATCH_TOO_LARGE
         redis.call('SET', 'script-other', 1) | only one key
         pcall(redis.call, 'LPUSH', KEYS[1], 1) | LPUSH
+        redis.pcall('HSET', KEYS[1], '', 1) | field cannot be empty
         return cjson.encode(1) | cjson is not supported
         """)
     void writesNothingIfOnlyRedisCouldRunTheRest(String rest, String message) throws IOException {
@@ -95,6 +96,22 @@ class ScriptRunTest {
                     .contains("the interpreter has ended");
 
             assertThat(client.runCommand("EVAL", "return 1", "0")).isEqualTo(":1");
+        }
+    }
+
+    /** The first script occupies the interpreter, so the second runs at a time that has passed at its commit. */
+    @Test
+    void runsAScriptAgainIfAnExpiryThatItSetsPassesBeforeItsCommit() throws Exception {
+        String limiter = "redis.call('SET', KEYS[1], 0, 'PXAT', ARGV[1])"
+                + " return redis.call('PTTL', KEYS[1]) > 0 and redis.call('INCR', KEYS[1])";
+        try (var blocker = new RawClient(CLUSTER.getPort("a"));
+                var client = new RawClient(CLUSTER.getPort("a"))) {
+            blocker.sendText(RawClient.encodeCommand("EVAL", "while true do end", "0"));
+            Thread.sleep(100);
+
+            client.runCommand("EVAL", limiter, "1", "script-window", Long.toString(System.currentTimeMillis() + 600));
+
+            assertThat(client.runLine("PTTL script-window")).startsWith(":").isNotEqualTo(":-1");
         }
     }
 

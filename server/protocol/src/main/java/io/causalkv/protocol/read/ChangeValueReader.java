@@ -10,7 +10,6 @@ import io.causalkv.protocol.node.LocalNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the keys of a page of a change feed as stable gets of the consumer's session, and replies. The page ends early at a key
@@ -31,9 +30,7 @@ final class ChangeValueReader {
     private final Consumer<Reply> onReply;
     private final boolean isCopy;
 
-    /** The replies that have arrived before those of earlier keys. */
-    private final @Nullable Reply[] replies;
-
+    private final FeedReplyBuffer replies;
     private final List<Reply.Change> changes = new ArrayList<>();
 
     private Context context;
@@ -47,6 +44,7 @@ final class ChangeValueReader {
     ChangeValueReader(
             LocalNode node,
             GetService gets,
+            FeedReplyBuffer.Budget budget,
             Request.ReadChanges request,
             ChangedKeyLister.KeyPage page,
             Context context,
@@ -60,7 +58,7 @@ final class ChangeValueReader {
         this.onReply = onReply;
         ShardCursor cursor = request.cursor();
         isCopy = cursor != null && cursor.scan() != null && cursor.scan().isCopy();
-        replies = new Reply[page.keys().size()];
+        replies = new FeedReplyBuffer(budget, page.keys().size(), request.maxBytes());
     }
 
     /** A get that the cache answers calls this method again, and that call returns at once. */
@@ -70,13 +68,14 @@ final class ChangeValueReader {
         }
         advancing = true;
         while (!finished) {
-            Reply reply = takenCount < startedCount ? replies[takenCount] : null;
+            Reply reply = replies.findReply(takenCount);
+            int endIndex = replies.getEndIndex();
             boolean isLate = startedCount > 0 && node.getMonotonicMicros() >= deadlineMicros;
-            if (takenCount == (isLate ? startedCount : replies.length) || byteCount >= request.maxBytes()) {
+            if (takenCount >= Math.min(endIndex, isLate ? startedCount : endIndex) || byteCount >= request.maxBytes()) {
                 finishPage();
             } else if (reply != null) {
                 takeReply(reply);
-            } else if (!isLate && startedCount < Math.min(replies.length, takenCount + computeWindow())) {
+            } else if (!isLate && startedCount < Math.min(endIndex, takenCount + computeWindow())) {
                 startRead(startedCount++);
             } else {
                 break;
@@ -85,11 +84,11 @@ final class ChangeValueReader {
         advancing = false;
     }
 
-    /** Returns about as many keys as still fit the page, judged by the sizes so far. */
+    /** Returns about as many keys as still fit the page, judged by the sizes so far. A few sizes prove little. */
     private int computeWindow() {
         long fittingCount = (request.maxBytes() - byteCount) * takenCount / Math.max(1, byteCount);
         return Math.min(
-                Math.clamp(fittingCount, MIN_CONCURRENT_READS, MAX_CONCURRENT_READS),
+                Math.clamp(Math.min(fittingCount, 4L * takenCount), MIN_CONCURRENT_READS, MAX_CONCURRENT_READS),
                 node.config().maxPendingReads());
     }
 
@@ -99,7 +98,7 @@ final class ChangeValueReader {
                 new Request.Get(
                         request.id(), key, request.context(), Request.ReadMode.LATEST, request.lastResort(), true),
                 reply -> {
-                    replies[index] = reply;
+                    replies.addReply(index, reply);
                     advanceReads();
                 });
     }
@@ -114,6 +113,7 @@ final class ChangeValueReader {
             }
         } else if (takenCount == 0) {
             finished = true;
+            replies.close();
             onReply.accept(reply);
         } else {
             finishPage();
@@ -122,7 +122,8 @@ final class ChangeValueReader {
 
     private void finishPage() {
         finished = true;
-        boolean isComplete = takenCount == replies.length;
+        replies.close();
+        boolean isComplete = takenCount == page.keys().size();
         ShardCursor cursor = isComplete
                 ? page.cursor()
                 : page.keys().get(takenCount).precedingCursor().get();

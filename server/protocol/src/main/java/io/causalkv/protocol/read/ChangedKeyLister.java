@@ -170,7 +170,7 @@ final class ChangedKeyLister {
         Function<Key, ShardCursor> createCursor =
                 next -> cursor.withScan(new ShardCursor.Scan(scan.sincePosition(), next));
         int rowLimit = scan.isCopy() ? request.limit() : Limits.MAX_SCAN_ITEMS;
-        node.host().store().scanKeys(locators, scan.next(), rowLimit, _ -> false, page -> {
+        new KeyspaceScan(node.host().store(), keyspace, locators, rowLimit, _ -> false).readPage(scan.next(), page -> {
             Key nextKey = page.nextKey();
             for (Row row : page.rows()) {
                 if (listedKeys.size() == request.limit()) {
@@ -181,11 +181,7 @@ final class ChangedKeyLister {
                     addKey(row.key(), () -> createCursor.apply(row.key()));
                 }
             }
-            finishPage(
-                    nextKey == null
-                            ? cursor.withScan(null)
-                            : createCursor.apply(PartitionLister.hideForeignKey(nextKey, scan.next(), keyspace)),
-                    false);
+            finishPage(nextKey == null ? cursor.withScan(null) : createCursor.apply(nextKey), false);
         });
     }
 

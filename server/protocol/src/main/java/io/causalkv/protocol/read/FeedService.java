@@ -26,6 +26,7 @@ public final class FeedService {
     private final GetService gets;
     private final ContextCompactor compactor;
     private final ChangeRings rings;
+    private final FeedReplyBuffer.Budget budget;
 
     public FeedService(LocalNode node, ReadAdmission admission, GetService gets, ContextCompactor compactor) {
         this.node = node;
@@ -33,6 +34,8 @@ public final class FeedService {
         this.gets = gets;
         this.compactor = compactor;
         rings = new ChangeRings(node);
+        budget = new FeedReplyBuffer.Budget(node.config().maxUnsettledBytes() / 4);
+        node.state().getMemoryBudget().registerBuffer(budget::getByteCount);
     }
 
     public void handleRead(Request.ReadChanges request, Consumer<Reply> onReply) {
@@ -171,7 +174,7 @@ public final class FeedService {
                             ErrorCode.REPLICA_BEHIND,
                             "the change index of node " + node.id() + " starts after the cursor"));
                 } else {
-                    new ChangeValueReader(node, gets, request, page, createContext(), onReply).advanceReads();
+                    new ChangeValueReader(node, gets, budget, request, page, createContext(), onReply).advanceReads();
                 }
             });
             ShardCursor cursor = request.cursor();

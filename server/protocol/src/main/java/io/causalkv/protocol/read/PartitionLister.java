@@ -58,16 +58,6 @@ public final class PartitionLister {
         new Attempt(request, onReply).run();
     }
 
-    /** Returns {@code next}, or a lower key if it is of another keyspace with the same tag, on which the user may have no right. */
-    static Key hideForeignKey(Key next, Key start, String keyspace) {
-        Key hidden = Key.ofLocator("", next.getLocator());
-        return isInKeyspace(next, keyspace) || hidden.compareTo(start) <= 0 ? next : hidden;
-    }
-
-    private static boolean isInKeyspace(Key key, String keyspace) {
-        return keyspace.isEmpty() || keyspace.equals(key.getKeyspace());
-    }
-
     private final class Attempt implements Runnable {
         private final Request.ListPartitions request;
         private final Consumer<Reply> onReply;
@@ -159,13 +149,9 @@ public final class PartitionLister {
                         .forEach(unsettledKeys::add);
                 onReply.accept(new Reply.Partitions(request.id(), context, mergePage(page, isItem, unsettledKeys), 0));
             };
-            node.host()
-                    .store()
-                    .scanKeys(
-                            locators,
+            new KeyspaceScan(node.host().store(), keyspace, locators, request.limit(), isItem)
+                    .readPage(
                             start,
-                            request.limit(),
-                            isItem,
                             page -> FirstFieldCheck.findMaskedPartitions(
                                     node,
                                     page.rows().stream().filter(isItem).toList(),
@@ -215,9 +201,9 @@ public final class PartitionLister {
             }
             return PartitionSlice.createSlice(
                     entries.values().stream()
-                            .filter(entry -> isInKeyspace(entry.key(), keyspace))
+                            .filter(entry -> KeyspaceScan.isInKeyspace(entry.key(), keyspace))
                             .toList(),
-                    next == null ? null : hideForeignKey(next, start, keyspace),
+                    next,
                     request.limit());
         }
     }

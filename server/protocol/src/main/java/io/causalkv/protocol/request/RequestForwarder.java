@@ -1,9 +1,11 @@
 package io.causalkv.protocol.request;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.PeerMessage;
@@ -132,19 +134,31 @@ public final class RequestForwarder {
                         maxCount + " requests that node " + node.id() + " forwarded await their replies");
     }
 
-    /** A relay keeps the regions only of the keyspaces that both ends may hold. A read of a shard can cover any keyspace. */
+    /** A relay keeps the regions only of the keyspaces that both ends may hold. */
     private static boolean keepsResidency(ClusterMap map, Request request, int siteId) {
         return switch (request) {
             case Request.Get get -> map.allowsCopyAt(get.key(), siteId);
             case Request.Write write -> map.allowsCopyAt(write.key(), siteId);
             case Request.Scan scan -> map.allowsCopyAt(scan.range().start(), siteId);
             case Request.Transact transact -> map.allowsCopyAt(transact.key(), siteId);
-            case Request.ShardRead _ ->
-                map.getKeyspaces().stream()
-                        .allMatch(keyspace -> keyspace.regions().isEmpty()
-                                || keyspace.regions()
-                                        .contains(map.getSites().get(siteId).region()));
+            case Request.ShardRead read ->
+                read.key().getKeyspace().isEmpty()
+                        ? allowsWholeShardAt(map, read.key(), siteId)
+                        : map.allowsCopyAt(read.key(), siteId);
             case Request.Compact _, Request.Hello _, Request.Ping _, Request.FetchMap _, Request.Admin _ -> true;
         };
+    }
+
+    private static boolean allowsWholeShardAt(ClusterMap map, Key routingKey, int siteId) {
+        Shard shard = map.findShard(routingKey.getLocator());
+        String region = map.getSites().get(siteId).region();
+        return shard != null
+                && map.getKeyspaces().stream()
+                        .filter(keyspace -> !keyspace.regions().isEmpty()
+                                && !keyspace.regions().contains(region))
+                        .flatMap(keyspace ->
+                                map.getRings().stream().filter(ring -> ring.keyspaceTag() == keyspace.getTag()))
+                        .flatMap(ring -> ring.slices().stream())
+                        .noneMatch(slice -> slice.shardId() == shard.id());
     }
 }

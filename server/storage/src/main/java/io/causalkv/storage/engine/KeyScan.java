@@ -19,6 +19,9 @@ public record KeyScan(LocatorSet locators, Key start, int limit, Predicate<Row> 
     /** Bounds the time of a page whose rows are far apart among those of other shards. */
     private static final int MAX_SEEK_COUNT = 1024;
 
+    /** Bounds the values that a page reads and then omits. */
+    private static final int MAX_READ_BYTES = 4 << 20;
+
     /** A seek costs as much as about this many steps of an iterator. */
     private static final int MAX_SKIPPED_ROWS = 8;
 
@@ -35,6 +38,7 @@ public record KeyScan(LocatorSet locators, Key start, int limit, Predicate<Row> 
         var overlayRows = new ArrayDeque<>(overlay.rows());
         Key position = start;
         Key engineKey = RangeScan.readKey(iterator);
+        long readBytes = 0;
         for (int seekCount = 0; ; ) {
             Row overlayRow = overlayRows.peek();
             Key overlayKey = overlayRow == null ? overlay.nextKey() : overlayRow.key();
@@ -57,11 +61,12 @@ public record KeyScan(LocatorSet locators, Key start, int limit, Predicate<Row> 
                 engineKey = RangeScan.readKey(iterator);
                 continue;
             }
-            if (page.isFull() || (!isEngineFirst && overlayRow == null)) {
+            if (page.isFull() || readBytes >= MAX_READ_BYTES || (!isEngineFirst && overlayRow == null)) {
                 return page.buildPage(key.compareTo(position) < 0 ? position : key);
             }
             Row row = key.equals(engineKey) ? RowCodec.readRow(key, iterator.value()) : null;
             if (row != null) {
+                readBytes += row.getByteCount();
                 iterator.next();
                 engineKey = RangeScan.readKey(iterator);
             }

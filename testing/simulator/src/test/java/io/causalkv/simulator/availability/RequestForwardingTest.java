@@ -167,7 +167,31 @@ final class RequestForwardingTest {
             cluster = ScriptedCluster.startCluster(restricted, ProtocolConfig.DEFAULT);
 
             assertThat(forwardRequest(0, get)).isEqualTo(ErrorCode.UNREACHABLE);
+            assertThat(forwardRequest(0, createListing("k"))).isEqualTo(ErrorCode.UNREACHABLE);
+            assertThat(forwardRequest(0, createListing(""))).isEqualTo(ErrorCode.UNREACHABLE);
         }
+    }
+
+    @Test
+    void forwardsAListingBesideARestrictedKeyspaceOfOtherShards() {
+        ClusterMap map = ScriptedCluster.MAP;
+        var restricted = new Keyspace("private", 3, List.of("elsewhere"), true);
+        cluster = ScriptedCluster.startCluster(
+                map.withKeyspaces(List.of(map.getKeyspaces().getFirst(), restricted)), ProtocolConfig.DEFAULT);
+
+        for (String keyspace : List.of("k", "")) {
+            var replies = new ArrayList<Reply>();
+            cluster.getNode(GATEWAY_ID)
+                    .runAction(protocol -> protocol.forwardRequest(0, createListing(keyspace), replies::add));
+            cluster.runUntil(() -> !replies.isEmpty(), 10 * SECOND);
+
+            assertThat(replies).singleElement().isInstanceOf(Reply.Partitions.class);
+        }
+    }
+
+    private static Request createListing(String keyspace) {
+        Key key = Key.ofLocator(keyspace, KEY.getLocator());
+        return new Request.ListPartitions(0, key, key, KEY.getLocator(), 10, Context.EMPTY, false);
     }
 
     private void cutLinks(Direction direction, int... nodeIds) {

@@ -16,6 +16,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.FeedRetention;
 import io.causalkv.core.map.Keyspace;
+import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.PartitionSlice;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.simulator.SeedResult;
@@ -156,6 +157,26 @@ class FeedTest {
         assertThat(page.failures()).extracting(Failure::code).containsExactly(ErrorCode.UNREACHABLE);
         assertThat(this.<PartitionSlice>awaitOutcome(callback -> consumer.listPartitions("k", null, 100, callback)))
                 .isInstanceOf(Failure.class);
+    }
+
+    @Test
+    void readsTheOtherShardsWhileOneIsLost() {
+        openFeed(60, ProtocolConfig.DEFAULT);
+        for (int nodeId : List.of(0, 2)) {
+            cluster.getNode(nodeId).cutPower();
+        }
+        cluster.changeMember(new Member(0, Member.Role.DEAD, 0, 0), 1);
+        cluster.changeMember(new Member(2, Member.Role.DEAD, 0, 0), 1);
+        cluster.runFor(10 * SECOND);
+        consumer = cluster.openSession(3).checked;
+        Key survivingKey = ScriptedCluster.getKeys(1).getFirst();
+        cluster.openSession(3).putValue(survivingKey);
+        cluster.runFor(2 * SECOND);
+
+        FeedPage page = readPage();
+
+        assertThat(page.changes()).extracting(ReadResult::key).containsExactly(survivingKey);
+        assertThat(page.failures()).extracting(Failure::code).containsExactly(ErrorCode.DATA_LOST);
     }
 
     private void openFeed(long retentionSeconds, ProtocolConfig config) {

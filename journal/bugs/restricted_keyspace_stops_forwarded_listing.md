@@ -1,0 +1,8 @@
+# A keyspace with regions stopped the forwarded listings of all others
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** At a site that was cut off from a shard's replicas, `GET` was forwarded, but `SCAN` and `KEYS` got `UNREACHABLE`.
+- **Cause:** The gateway refused every listing and feed if any keyspace excluded its region.
+- **Fix:** It checks the keyspace that the request names, or else those of its shard.
+- **Cost:** None.
+- **Test:** `RequestForwardingTest.forwardsAListingBesideARestrictedKeyspaceOfOtherShards`.
