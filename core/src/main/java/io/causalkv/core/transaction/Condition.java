@@ -25,7 +25,10 @@ public sealed interface Condition {
     /** No row that the transaction reads, deleted or not, has a version with a higher timestamp or revision. */
     record NotWrittenAfter(Key key, long timestamp, long revision) implements Condition {}
 
-    /** No item of the partition has been written since a {@link Step.DigestPartition} returned {@code digest}. */
+    /**
+     * No item of the partition has been written since a {@link Step.DigestPartition} returned {@code digest}. It is also false once
+     * tombstones from that time may have been purged, which is after 30 s at the earliest.
+     */
     record PartitionUnchanged(Key key, long digest) implements Condition {}
 
     /** The transaction's revision is below the cluster time {@code micros}, so no later expiry has passed. From feature level 6. */

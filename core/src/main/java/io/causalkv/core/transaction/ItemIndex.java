@@ -55,7 +55,7 @@ final class ItemIndex {
         return mixHash(mixHash(mixHash(hash, version.id()), version.revision()), 0);
     }
 
-    private static long mixHash(long hash, long value) {
+    static long mixHash(long hash, long value) {
         long product = (hash ^ value) * DIGEST_MULTIPLIER;
         return product ^ (product >>> 29);
     }

@@ -41,6 +41,7 @@ public final class TransactionEvaluator {
     private final Transaction transaction;
     private final PartitionRows rows;
     private final EvaluationClock clock;
+    private final DigestValidity digests;
     private final PartitionBuffer partition;
     private int returnedItemCount;
     private long returnedByteCount;
@@ -52,7 +53,9 @@ public final class TransactionEvaluator {
             Transaction transaction,
             PartitionRows rows,
             EvaluationClock clock,
+            DigestValidity digests,
             Function<@Nullable Version, Version> assignVersion) {
+        this.digests = digests;
         this.transaction = transaction;
         this.rows = rows;
         this.clock = clock;
@@ -71,8 +74,9 @@ public final class TransactionEvaluator {
             Transaction transaction,
             PartitionRows rows,
             EvaluationClock clock,
+            DigestValidity digests,
             Function<@Nullable Version, Version> assignVersion) {
-        return new TransactionEvaluator(transaction, rows, clock, assignVersion).computeEvaluation();
+        return new TransactionEvaluator(transaction, rows, clock, digests, assignVersion).computeEvaluation();
     }
 
     /** Evaluates {@code transaction} on a copy of a whole partition without a tombstone, at one time. */
@@ -85,6 +89,7 @@ public final class TransactionEvaluator {
                 transaction,
                 new PartitionRows(rows, true, false),
                 new EvaluationClock(nowMicros, nowMicros, nowMicros),
+                DigestValidity.UNLIMITED,
                 assignVersion);
     }
 
@@ -133,7 +138,7 @@ public final class TransactionEvaluator {
 
     private boolean testCondition(Condition condition) {
         if (condition instanceof Condition.PartitionUnchanged unchanged) {
-            return partition.computeDigest() == unchanged.digest();
+            return digests.matchesDigest(unchanged.digest(), partition.computeDigest());
         } else if (condition instanceof Condition.PartitionExpiryCompares expected) {
             return expected.relation()
                     == Condition.Relation.compareValues(
@@ -184,7 +189,7 @@ public final class TransactionEvaluator {
         } else if (action instanceof Step.ReadPartition read) {
             return createReadResult(List.copyOf(partition.getItems().values()), read.includesValues());
         } else if (action instanceof Step.DigestPartition) {
-            return createResult(Status.DONE, partition.computeDigest());
+            return createResult(Status.DONE, digests.createDigest(partition.computeDigest()));
         } else if (action instanceof Step.DeletePartition) {
             return deletePartition();
         } else if (action instanceof Step.ExpirePartition change) {

@@ -116,10 +116,15 @@ final class ClientConnection
     /** Receives the reply to a request in flight. */
     @Override
     public void accept(Reply reply) {
+        finishRequest(reply, ErrorCode.OVERLOADED);
+    }
+
+    /** {@code memoryErrorCode} replaces a large reply for which there is no memory. */
+    private void finishRequest(Reply reply, ErrorCode memoryErrorCode) {
         requestsInFlight--;
         scheduler.finishRequest();
         if (exceedsMemory(reply)) {
-            sendFailure(reply.id(), ErrorCode.OVERLOADED, "the node has no memory for the reply");
+            sendFailure(reply.id(), memoryErrorCode, "the node has no memory for the reply");
         } else {
             sendReply(reply);
         }
@@ -219,7 +224,11 @@ final class ClientConnection
             return;
         }
         requestsInFlight++;
-        Consumer<Reply> onReply = scheduler.startRequest(request, getArrivalNanos(), this);
+        // OVERLOADED would state that the request had no effect.
+        boolean mayWrite = request instanceof Request.Transact transact
+                && !transact.transaction().isReadOnly();
+        Consumer<Reply> onReply = scheduler.startRequest(
+                request, getArrivalNanos(), mayWrite ? reply -> finishRequest(reply, ErrorCode.WRITE_ABORTED) : this);
         frontend.handler().handleRequest(request, principal, onReply);
     }
 
@@ -259,7 +268,6 @@ final class ClientConnection
         return output.getUnsentBytes() >= (memory.isExhausted() ? memory.getGuaranteedBytes() : PAUSE_OUTPUT_BYTES);
     }
 
-    /** Only the reply to a read may be replaced, because a refusal states that the request had no effect. */
     private boolean exceedsMemory(Reply reply) {
         if (!memory.isExhausted() && output.getUnsentBytes() <= MAX_OUTPUT_BYTES) {
             return false;
@@ -298,10 +306,13 @@ final class ClientConnection
         output.closeStream();
     }
 
-    /** Returns the size of the values in the reply to a read, and 0 for other replies. */
+    /** Returns the size of the values in the reply to a read or a transaction, and 0 for other replies. */
     private static long getPayloadBytes(Reply reply) {
         if (reply instanceof Reply.Value value) {
             return value.value() == null ? 0 : value.value().length;
+        }
+        if (reply instanceof Reply.Transacted transacted) {
+            return transacted.outcome().countBytes();
         }
         if (reply instanceof Reply.ShardResult result) {
             return result.countPayloadBytes();

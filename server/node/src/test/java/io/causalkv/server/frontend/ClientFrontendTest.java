@@ -5,8 +5,15 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.causalkv.client.transport.EventLoops;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.StepResult;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.core.wire.Frames;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
@@ -159,6 +166,29 @@ class ClientFrontendTest {
                 .isInstanceOfSatisfying(
                         Reply.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, OVERLOADED", "true, WRITE_ABORTED"})
+    void replacesTheLargeResultOfATransactionWhileTheMemoryIsExhausted(boolean writes, ErrorCode expectedCode) {
+        Key key = Key.of("k", "large");
+        var item = new WriteItem(key, new Version(1, 0), new byte[1 << 20], Versioned.NO_EXPIRY);
+        var result = new StepResult(StepResult.Status.DONE, 1, null, List.of(item));
+        var outcome = new TransactionOutcome(true, TransactionOutcome.NO_FALSE_CONDITION, List.of(result), false);
+        replyFactory = id -> new Reply.Transacted(id, Context.EMPTY, outcome);
+        Transaction transaction =
+                Transaction.of(new Step.Read(key), writes ? new Step.Delete(key) : new Step.Read(key));
+        var client = new TestClient();
+        admission.memory().createCharge(_ -> {}).addBytes(Integer.MAX_VALUE);
+
+        client.sendRequests(1, id -> new Request.Transact(id, transaction, Context.EMPTY));
+        runIteration();
+
+        assertThat(client.replies)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(expectedCode));
     }
 
     @Test

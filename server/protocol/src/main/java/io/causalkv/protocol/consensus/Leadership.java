@@ -172,7 +172,8 @@ public final class Leadership {
     /** C7: a decision closes once a quorum knows its entry to be committed, since the next leader reaches one of those members. */
     void closeDecisions() {
         while (!positionsByDecisionId.isEmpty()
-                && isCommittedAtQuorum(positionsByDecisionId.firstEntry().getValue())) {
+                && isCommittedAtQuorum(positionsByDecisionId.firstEntry().getValue())
+                && !isLateExtension(positionsByDecisionId.firstEntry())) {
             removeDecision(positionsByDecisionId.pollFirstEntry().getKey());
             group.node().commits().requestFlush();
         }
@@ -267,6 +268,19 @@ public final class Leadership {
         registerBytes -= Objects.requireNonNull(decisionsById.remove(decisionId), "the decision is not open")
                 .getByteCount();
         removedIds.add(decisionId);
+    }
+
+    /**
+     * An open decision keeps replicas from reporting the expiry that it extends. One whose position is after that expiry stays open
+     * until their frontiers, which may trail this node's, have passed the position.
+     */
+    private boolean isLateExtension(Map.Entry<Long, Long> published) {
+        long position = published.getValue();
+        return position
+                        >= Objects.requireNonNull(decisionsById.get(published.getKey()))
+                                .extendedExpiry()
+                && group.node().state().getFrontier().getLimit(group.node().id())
+                        < position + group.node().getTimeoutMicros();
     }
 
     private boolean isCommittedAtQuorum(long position) {

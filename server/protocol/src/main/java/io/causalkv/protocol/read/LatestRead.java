@@ -85,10 +85,15 @@ public final class LatestRead {
 
     /** Returns whether {@code replica} has {@code version} of {@code key}, or a newer one, as a committed write or a loaded row. */
     public static boolean hasVersion(Replica replica, PartitionLoader loader, Key key, Version version) {
+        Versioned state = findState(replica, loader, key);
+        return state != null && !version.isNewerThan(state.version());
+    }
+
+    /** Returns the newest committed state of {@code key}, whose row {@code loader} must have loaded, or null. */
+    public static @Nullable Versioned findState(Replica replica, PartitionLoader loader, Key key) {
         UnsettledWrite write = findNewestWrite(replica, key);
         Row row = loader.findRow(key);
-        return (write != null && !version.isNewerThan(write.getEntry().version()))
-                || (row != null && !version.isNewerThan(row.version()));
+        return write != null && write.getEntry().supersedes(row) ? write.getEntry() : row;
     }
 
     /** Returns the states, including deleted and expired ones. */

@@ -12,6 +12,7 @@ import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.core.transaction.DigestValidity;
 import io.causalkv.core.transaction.EvaluationClock;
 import io.causalkv.core.transaction.PartitionRows;
 import io.causalkv.core.transaction.TransactionEvaluator;
@@ -181,6 +182,7 @@ final class Cycle {
                 request.transaction(),
                 new PartitionRows(overlaid == null ? states : overlaid, hasAllFields, hasLevel6),
                 clock,
+                new DigestValidity(replica.getMinComplete(), replica.getPurgeHorizon()),
                 base -> ResultVersions.createVersion(replica, base, revision));
         if (clock.getAwaitedExpiry() != 0) {
             pending.setAwaitedExpiry(clock.getAwaitedExpiry());

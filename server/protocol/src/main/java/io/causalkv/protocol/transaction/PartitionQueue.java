@@ -3,8 +3,10 @@ package io.causalkv.protocol.transaction;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
+import io.causalkv.core.Versioned;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.consensus.Leadership;
@@ -12,6 +14,7 @@ import io.causalkv.protocol.message.ReadSet;
 import io.causalkv.protocol.message.WriteReport;
 import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.read.LatestRead;
 import io.causalkv.protocol.read.PartitionLoader;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.Replica;
@@ -113,12 +116,22 @@ final class PartitionQueue {
         if (cycle.getMembers().isEmpty()) {
             return workCount;
         }
-        Decision decision = cycle.createDecision(leadership);
+        Decision created = cycle.createDecision(leadership);
+        long extendedExpiry = created == null
+                ? Versioned.NO_EXPIRY
+                : ExtendedExpiry.findEarliest(
+                        created.items(),
+                        key -> LatestRead.findState(replica, loader, key),
+                        node.state().getFrontier().getTimestamp());
+        Decision decision = created != null && FeatureLevels.hasLevel6(node.getMap())
+                ? created.withExtendedExpiry(extendedExpiry)
+                : created;
         hasUnpublishedDecision = decision != null;
         addOpenDecisions(cycle, 1);
         // Plain writes that a second round would report are concurrent, and could delay it forever.
         ReadSet reads = isRepeat ? ReadSet.EMPTY : cycle.createReadSet();
-        leadership.propose(decision, null, reads, reports -> handleChosen(leadership, cycle, decision, reports));
+        leadership.propose(
+                decision, null, reads, reports -> handleChosen(leadership, cycle, decision, extendedExpiry, reports));
         notifyListener();
         return workCount;
     }
@@ -189,9 +202,14 @@ final class PartitionQueue {
     }
 
     private void handleChosen(
-            Leadership leadership, Cycle cycle, @Nullable Decision decision, List<WriteReport> reports) {
+            Leadership leadership,
+            Cycle cycle,
+            @Nullable Decision decision,
+            long extendedExpiry,
+            List<WriteReport> reports) {
         UnseenWrites unseen = cycle.findUnseenWrites(reports);
-        if (!unseen.isEmpty() || (decision != null && !leadership.isValidated(decision))) {
+        boolean isLate = node.clock().peekPosition(0) >= extendedExpiry;
+        if (isLate || !unseen.isEmpty() || (decision != null && !leadership.isValidated(decision))) {
             if (decision != null) {
                 // Until this round ends, the next leader may still publish the decision.
                 leadership.propose(null, decision, ReadSet.EMPTY, _ -> addOpenDecisions(cycle, -1));

@@ -46,11 +46,13 @@ final class ResultVersions {
         return null;
     }
 
-    /** Each part of an import adds the keyspaces of its items with a sort key to the hold before its digest. An ingestion adds none. */
+    /** Each part of an import adds the keyspaces of its items with a sort key to the hold before its digest. */
     private static boolean mayWriteKey(PurgeHold hold, Key key) {
+        if (hold.isIngestion()) {
+            return hold.ingestsKeyspace(key);
+        }
         return key.getSortKey().length == 0
                 || hold.includesKeyspace(key)
-                || hold.isIngestion()
                 || hold.finishedParts().cardinality() + hold.digestsByPart().size() < hold.partCount();
     }
 }

@@ -15,6 +15,7 @@ import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Receipt;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
@@ -27,6 +28,7 @@ import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.TransactionCluster;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -143,6 +145,23 @@ class ResultVersionTest {
         cluster.sendWrite(0, imported);
 
         cluster.assertValueEverywhere(KEY, "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsADigestOnlyUntilATombstoneFromItsTimeMayBePurged(boolean isWritten) {
+        long digest = cluster.runTransaction(0, Transaction.of(new Step.DigestPartition(KEY)))
+                .getLastResult()
+                .number();
+        if (isWritten) {
+            cluster.sendWrite(0, cluster.createWrite(KEY, "1"));
+            cluster.sendWrite(0, cluster.createWrite(KEY, null));
+        }
+        cluster.runFor(isWritten ? PURGE_MICROS : SECOND);
+
+        var unchanged = new Transaction(List.of(new Condition.PartitionUnchanged(KEY, digest)), INCREMENT.steps());
+
+        assertThat(cluster.runTransaction(0, unchanged).isApplied()).isEqualTo(!isWritten);
     }
 
     @Test

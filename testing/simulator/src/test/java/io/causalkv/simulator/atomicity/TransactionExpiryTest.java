@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
@@ -21,9 +22,13 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.support.ScriptedCluster;
 import io.causalkv.simulator.support.TransactionCluster;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -189,6 +194,78 @@ class TransactionExpiryTest {
         cluster.runTransaction(0, Transaction.of(new Step.Delete(FIELD), new Step.Put(OTHER_FIELD, new byte[1])));
 
         assertThat(getPartitionExpiry()).isEqualTo(Versioned.NO_EXPIRY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAnExtensionThatWouldGetItsPositionAfterTheExpiry(boolean isHash) {
+        long expiry = createExpiringField(isHash);
+        runUntilTime(expiry - 10 * MILLISECOND);
+
+        TransactionOutcome outcome = cluster.runTransaction(0, createExtension(isHash));
+
+        assertThat(outcome.getLastResult().number()).isZero();
+        cluster.assertValueEverywhere(FIELD, null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @SuppressWarnings("FutureReturnValueIgnored") // The leader fails before it answers.
+    void showsNoExpiryThatTheDecisionOfAFailedLeaderExtends(boolean isHash) {
+        long expiry = createExpiringField(isHash);
+        runUntilTime(expiry - 300 * MILLISECOND);
+        cluster.dropMessages(SECOND, 0, PeerMessage.Consensus.class);
+        cluster.startTransaction(0, createExtension(isHash));
+        cluster.runFor(100 * MILLISECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, 60 * SECOND, 0);
+        cluster.setDropFilter(
+                (_, _, message) -> message instanceof PeerMessage.Consensus && getTime() < expiry + 3 * SECOND);
+
+        var replies = new ArrayList<CompletableFuture<Reply>>();
+        cluster.scheduleRepeating(20 * MILLISECOND, () -> {
+            replies.add(cluster.startRequest(
+                    1, new Request.Get(0, FIELD, Context.EMPTY, Request.ReadMode.LATEST, false, true)));
+            replies.add(cluster.startRequest(
+                    2,
+                    new Request.Scan(
+                            0, new KeyRange(KEY, null), 1, Context.EMPTY, false, true, Request.Scan.SINGLE_PAGE)));
+        });
+        cluster.runFor(10 * SECOND);
+
+        assertThat(replies)
+                .map(reply -> reply.getNow(null))
+                .noneMatch(reply -> reply instanceof Reply.Value value && value.value() == null)
+                .noneMatch(reply ->
+                        reply instanceof Reply.Page page && page.items().isEmpty());
+        assertThat(cluster.getValue(1, FIELD, Context.EMPTY)).isEqualTo("5");
+    }
+
+    @Test
+    void inheritsNoMoreThanTheFrontierForAnExpiryThatOnlyTheContextHasPassed() {
+        long expiry = createExpiringField(false);
+        runUntilTime(expiry + 80 * MILLISECOND);
+        Context bound = Context.of(0, expiry + 10 * MILLISECOND);
+
+        var reply = (Reply.Value)
+                cluster.sendRequest(0, new Request.Get(0, FIELD, bound, Request.ReadMode.SNAPSHOT_REPEAT, false, true));
+
+        assertThat(reply.value()).isNull();
+        assertThat(Objects.requireNonNull(reply.inherited()).getTimestamp()).isEqualTo(expiry);
+    }
+
+    private long createExpiringField(boolean isHash) {
+        if (isHash) {
+            return createHash(SECOND);
+        }
+        long expiry = getTime() + SECOND;
+        writeItems(List.of(FIELD), "5", expiry);
+        return expiry;
+    }
+
+    private static Transaction createExtension(boolean isHash) {
+        var expiration = new Expiration(60 * SECOND, true);
+        return Transaction.of(
+                isHash ? new Step.ExpirePartition(KEY, expiration, true) : new Step.SetExpiry(FIELD, expiration));
     }
 
     /** Gives {@link #FIELD} the value 5, and returns the expiry of its partition. */

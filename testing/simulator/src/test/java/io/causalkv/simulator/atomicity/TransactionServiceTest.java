@@ -30,6 +30,7 @@ import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.ScriptedCluster;
 import io.causalkv.simulator.support.TransactionCluster;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -238,19 +239,59 @@ class TransactionServiceTest {
 
     @Test
     void refusesOnlyTheReadOfAPartitionThatIsTooLarge() {
-        for (int start = 0; start <= Limits.MAX_TRANSACTION_READ_ITEMS; start += 1000) {
-            cluster.runTransaction(
-                    0,
-                    Transaction.of(IntStream.range(start, start + 1000)
-                            .mapToObj(number -> new Step.Put(createItemKey(number), new byte[1]))
-                            .toArray(Step[]::new)));
-        }
-        cluster.runFor(SECOND);
+        writeItems(Limits.MAX_TRANSACTION_READ_ITEMS + 1000, 1);
         CompletableFuture<Reply> increment = cluster.startTransaction(0, INCREMENT);
 
         assertRefusal(
                 cluster.sendTransaction(0, Transaction.of(new Step.DigestPartition(KEY))), ErrorCode.BATCH_TOO_LARGE);
         assertThat(toOutcome(cluster.awaitReply(increment)).isApplied()).isTrue();
+    }
+
+    @Test
+    @SuppressWarnings("FutureReturnValueIgnored") // The sum shows that each callback has passed.
+    void spreadsTheRefusalsOfLargeReadsOverManyEvents() {
+        writeItems(1000, 10_000);
+        Transaction digest = Transaction.of(new Step.DigestPartition(KEY));
+        var countsByTime = new HashMap<Long, Integer>();
+
+        for (int index = 0; index < 200; index++) {
+            cluster.startTransaction(0, digest).thenAccept(reply -> {
+                assertRefusal(reply, ErrorCode.BATCH_TOO_LARGE);
+                countsByTime.merge(cluster.nodes.getClusterTimeMicros(), 1, Integer::sum);
+            });
+        }
+        cluster.runFor(SECOND);
+
+        assertThat(countsByTime.values().stream().mapToInt(Integer::intValue).sum())
+                .isEqualTo(200);
+        assertThat(countsByTime.values()).allMatch(count -> count <= 50);
+    }
+
+    @Test
+    void answersFewLargeReadsInOneRound() {
+        writeItems(1, 1 << 20);
+        Transaction read = Transaction.of(new Step.Read(createItemKey(0)));
+
+        List<CompletableFuture<Reply>> replies = IntStream.range(0, 100)
+                .mapToObj(_ -> cluster.startTransaction(0, read))
+                .toList();
+        cluster.awaitReply(replies.getFirst());
+
+        assertThat(replies).filteredOn(CompletableFuture::isDone).hasSizeLessThanOrEqualTo(10);
+        assertThat(replies)
+                .allMatch(reply -> toOutcome(cluster.awaitReply(reply)).isApplied());
+    }
+
+    private void writeItems(int itemCount, int valueBytes) {
+        int batchSize = Math.min(Math.min(itemCount, 1000), Limits.MAX_BATCH_BYTES / 2 / valueBytes);
+        for (int start = 0; start < itemCount; start += batchSize) {
+            cluster.runTransaction(
+                    0,
+                    Transaction.of(IntStream.range(start, start + batchSize)
+                            .mapToObj(number -> new Step.Put(createItemKey(number), new byte[valueBytes]))
+                            .toArray(Step[]::new)));
+        }
+        cluster.runFor(SECOND);
     }
 
     private static Receipt createReceipt(int number) {

@@ -75,13 +75,15 @@ class ExpiryTest {
 
     /** E1 and E3: the context has reached the expiry, and the replica's frontier has not. */
     @Test
-    void passesAnExpiryByTheContextToAStableReader() {
+    void passesAnExpiryToAStableReaderOnlyThroughTheFrontier() {
         long expiry = putValue(KEY, 2 * SECOND).getExpiry();
         stallFrontierBelow(expiry);
         Context context = readAtNode(0, Context.EMPTY, Request.ReadMode.LATEST).context();
+        var request = new Request.Get(0, KEY, context, Request.ReadMode.LATEST, true, true);
+        assertThat(cluster.sendRequest(2, request)).isInstanceOf(Reply.Failure.class);
+        awaitFrontier(2, expiry);
 
-        var reply = (Reply.Value)
-                cluster.sendRequest(2, new Request.Get(0, KEY, context, Request.ReadMode.LATEST, true, true));
+        var reply = (Reply.Value) cluster.sendRequest(2, request);
 
         assertThat(reply.value()).isNull();
         assertThat(reply.inherited().getTimestamp()).isGreaterThanOrEqualTo(expiry);
