@@ -74,13 +74,15 @@ Until then, items that are written with the same `Expiration.ofTime` expire toge
 
 ## Details: Expiry
 
-A put may have an expiry e: the client's upper bound on cluster time plus the time to live. Retries repeat it.
+A put may have an expiry e: the time by which it must reach its origin, plus the time to live. Retries repeat it.
 
 | Rule | |
 | --- | --- |
 | E1 | A version has expired once V's timestamp reaches e. A replica that lags F counts F only as far as it has the key's writes |
 | E2 | It is then a tombstone with its own version |
-| E3 | Its reader inherits V up to e |
+| E3 | Its reader inherits V up to e. A stable read inherits only F, and waits until F has reached e |
 | E4 | The `validUntil` and capped limits of a live value stay below e |
 | E5 | It is purged once the purge horizon has passed its position and e, and most wall clocks have passed e |
 | E6 | Anti-entropy treats it as a tombstone from the settled position e |
+| E7 | A transaction counts a version as expired once F reaches e. It waits for F if e is at or below its first evaluation, or at or below the revision of a write that keeps the version alive |
+| E8 | A decision that extends or ends e is withdrawn if its position would reach e. While one is open, replicas refuse to report that expiry |

@@ -1,0 +1,35 @@
+# One time for every expiry
+
+## Problem
+
+Four times decided whether an item had expired: the frontier for gets, the leader's clock for transactions, the revision for the fields of a hash, and a client's estimate
+for the start of a time to live. Independent testers (models) found eight wrong answers and losses where two of them disagreed.
+
+## Rule
+
+An item has expired when the replica's frontier has passed its expiry e, and only a write at a position below e can keep it alive. [E7 and E8](expiry.md#details-expiry) are the rules for transactions.
+
+## Options
+
+| question | option | result |
+| --- | --- | --- |
+| a transaction meets e between the frontier and its revision | judge by the leader's clock, and write a tombstone | The old rule. The tombstone was visible before the frontier reached e, and 1,025 expired items exceeded a batch |
+| | wait for every such e | Rejected on paper. A partition with an expiry every 100 ms always has one there, and could never be read |
+| | **wait if e precedes the first evaluation, or the transaction would keep the item alive** | Chosen. `readsAPartitionWhoseItemsExpireContinually` |
+| a recovered decision gets its position after e | hold the frontier below e | Rejected on paper. One failed leader would stall all shards |
+| | replicas withhold the expiry while the decision is open | Not enough: a decision closes before the frontier covers its entry, and a stable read does not see that entry yet |
+| | **the same, and the leader closes it one failure timeout after its frontier has passed the entry** | Chosen |
+| a client's bound on the time is stale | the node tolerates a second | Rejected on paper. Shorter suspensions would still shorten the time to live |
+| | **the time to live counts from the write's deadline of arrival** | Chosen. `PTTL` subtracts the minimum margin of 20 ms, so that it does not exceed what was set |
+| the retry of a write that may be stored | require a new time sample that proves the bound | Rejected on paper. After the client's site has failed, every sample is too distant to prove it |
+| | **its deadline moves with the client's monotonic clock, and allows for its own transit** | Chosen |
+
+A scan masks stored rows early to save memory. That assumed that a passed expiry stays passed, and dropped the fields of a hash whose late extension became visible during the scan.
+`showsNoExpiryThatTheDecisionOfAFailedLeaderExtends` found it.
+
+## What remains
+
+- A replica that missed the `Accept` of a leader which then failed can report the expiry that the recovered decision extends. So can a listing of keys.
+- The retry of a write can be early by its own transit time, if the client was suspended for less than that just before the call, and the first reply was lost.
+- The client's cache measures a reply's age on the monotonic clock, so after a suspension it can serve an expired value for up to 600 ms. No clock of that machine shows the suspension.
+  The only remedy is to cache no value that expires, and such a read is causally consistent.
