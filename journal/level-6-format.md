@@ -22,6 +22,8 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | refusals | the error numbers 17 to 19, in wire version 4 | a passed deadline, a conflict with a transaction, a put that needs a transaction |
 | statuses of decisions | a byte with the bit 0x80 and flags before a decision or a change of the register; consensus message type 9 | [clean votes and validations](logged-votes.md), and the expiry that a decision extends (tag 1) |
 | promised ballot | the tag 20 of a replica's status | an idle leader learns that it was deposed |
+| table files | RocksDB's format 6, and the empty file `store/level-6` | checksums cover the footer, the file and the offset |
+| saved map | `cluster-ID-node-N-map` in the state directory: the map and its CRC-32C | the topology survives the loss of all volumes |
 
 ## Options
 

@@ -18,6 +18,7 @@ import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.emulation.Emulator;
 import io.causalkv.server.frontend.ClientFrontend;
 import io.causalkv.server.frontend.RequestHandler;
+import io.causalkv.server.hoststate.SavedMapFile;
 import io.causalkv.server.metrics.ServerMetrics;
 import io.causalkv.server.metrics.ServerMetrics.Timer;
 import io.causalkv.server.net.NodeLoop;
@@ -66,6 +67,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     private final PeerTransport peers;
     private final ProtocolNode protocol;
     private volatile ClusterMap map;
+    private Consumer<ClusterMap> mapListener = _ -> {};
     private long nextTickNanos;
     private long nextStallCheckNanos;
     private boolean isSalvaging;
@@ -111,11 +113,16 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
                 new Host(this, peers, storage.getLog(), storage.getStore(), superblocks, random, this::recordEvent));
     }
 
-    /** Starts the protocol, whose log has been replayed. */
-    void start() {
+    /** Starts the protocol, whose log has been replayed. It learns the map of {@code savedMap} as it would a peer's. */
+    void start(SavedMapFile savedMap) {
         loop.refreshTime();
+        mapListener = savedMap::saveMap;
         publishMap();
         protocol.start();
+        ClusterMap saved = savedMap.findMap();
+        if (saved != null) {
+            protocol.installMap(saved);
+        }
         loop.setStage(this);
     }
 
@@ -313,6 +320,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         if (current != map) {
             map = current;
             peers.updateMap(current);
+            mapListener.accept(current);
         }
     }
 

@@ -20,6 +20,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.Lane;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.peer.PeerHello;
+import io.causalkv.storage.io.Disk;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,30 @@ class MapRulesTest {
             session.putText(misspelledKey, "within the same regions");
             installKeyspaces(cluster, new Keyspace("", 3, List.of(), true), restricted);
             session.putText(misspelledKey, "explicitly allowed");
+        }
+    }
+
+    @Test
+    void keepsTheNewestMapThroughTheLossOfAllVolumes() throws Exception {
+        var restricted = new Keyspace("orders-eu", 3, List.of("local"));
+        try (var cluster = TestCluster.startCluster(directory, UnaryOperator.identity())) {
+            installKeyspaces(cluster, new Keyspace("", 3, List.of()), restricted);
+            Path stateDirectory = cluster.createConfig(0).hostState().directory();
+            TestCluster.waitUntil("node 0 has saved its map", () -> {
+                try (var files = Files.list(stateDirectory)) {
+                    return files.anyMatch(file -> file.toString().endsWith("node-0-map"));
+                }
+            });
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                cluster.stopNode(nodeId);
+                Disk.deleteRecursively(cluster.createConfig(nodeId).dataDirectory());
+            }
+
+            NodeServer server = cluster.startNode(0);
+
+            TestCluster.waitUntil(
+                    "the node has the last map",
+                    () -> server.getMap().getKeyspaces().contains(restricted));
         }
     }
 

@@ -9,6 +9,7 @@ import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
+import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.StepResult;
 import io.causalkv.core.transaction.Transaction;
@@ -113,6 +114,22 @@ final class ScriptPartition {
                 .apply(plan.steps().isEmpty() ? List.of() : runSteps(new Transaction(List.of(), plan.steps())));
     }
 
+    /**
+     * Returns {@code step}, which has written. A relative expiry that it has compared with the old one would have another value
+     * and another result at the commit, so it becomes absolute and unconditional.
+     */
+    private Step fixComparedExpiry(Step step) {
+        return step instanceof Step.Try(List<Condition> conditions, Step.ExpirePartition change)
+                        && conditions.stream()
+                                .anyMatch(condition -> condition instanceof Condition.PartitionExpiryCompares compared
+                                        && !compared.bound().equals(Expiration.NEVER))
+                ? new Step.ExpirePartition(
+                        change.key(),
+                        new Expiration(change.expiration().computeExpiry(nowMicros), false),
+                        change.readsWholePartition())
+                : step;
+    }
+
     private static Expiration findExpiration(Step step) {
         return switch (step) {
             case Step.Try attempt -> findExpiration(attempt.step());
@@ -129,7 +146,7 @@ final class ScriptPartition {
         if (!evaluation.writes().isEmpty()) {
             Limits.checkTransactionSize(
                     writeSteps.size() + transaction.steps().size(), stepBytes + transaction.countBytes());
-            writeSteps.addAll(transaction.steps());
+            transaction.steps().forEach(step -> writeSteps.add(fixComparedExpiry(step)));
             stepBytes += transaction.countBytes();
             evaluation.writes().forEach(item -> rows.put(item.key(), item));
         }

@@ -115,6 +115,22 @@ class ScriptRunTest {
         }
     }
 
+    @Test
+    void storesTheExpiryThatAScriptHasCompared() throws IOException {
+        String shorten =
+                "redis.call('PEXPIRE', KEYS[1], redis.call('PTTL', KEYS[1]) - 10, 'LT')" + " for index = 1, 5e6 do end";
+        try (var client = new RawClient(CLUSTER.getPort("a"))) {
+            client.runLine("SET script-lease 1 EX 1000");
+            long oldMillis =
+                    Long.parseLong(client.runLine("PEXPIRETIME script-lease").substring(1));
+
+            client.runCommand("EVAL", shorten, "1", "script-lease");
+
+            assertThat(Long.parseLong(client.runLine("PEXPIRETIME script-lease").substring(1)))
+                    .isLessThan(oldMillis - 4);
+        }
+    }
+
     /** The second call takes the key first. Its commit waits for the contact time, which only a reply to the first call can raise. */
     @Test
     void releasesTheKeyOfAScriptThatWaitsForItsClient() throws Exception {
