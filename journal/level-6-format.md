@@ -32,3 +32,27 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | the old partition tombstone's sort key | Rejected on paper: tombstones of level 5 would delete the fields that `HINCRBY` has created since, whose timestamps are a minute old |
 | trailing fields of type 170 | Rejected on paper: a peer message embeds the request, and a new type needs no look-ahead |
 | level 6 refuses clients of wire version 3 | Rejected: programs of 0.4.0 must keep working. They get the new refusals as `VERSION_EXPIRED`, after which they take a new version |
+
+## Formats that later fixes need
+
+These fixes of stale reads and refusals are designs, and the last column is reasoned from the codecs. None changes an existing format.
+
+| fix | needs a format | how level 6 can add it |
+| --- | --- | --- |
+| an abandoned pipeline behind a full receive window | no | |
+| an open Redis connection after an accepted loss | no: replies already have the time of the loss | |
+| the original of a cloned node | no | |
+| early expiry after a reboot with wrong clocks | no, if only the choice of the restart time changes | a deferred step of the time would be a tag of a replica's status |
+| a move of Redis clients between sites | no, if a new connection only waits for the frontier | the time of a site's departure would be a new `SiteSessionMessage` type |
+| more than 256 skipped ranges | yes | the hull is a new value of a range's last byte (`GapFields`), and a replica's exact ranges are a new log record type |
+| automatic replacement of a last copy | yes | the incarnation that a peer last heard is a tag of a replica's status |
+| a lost requirement | not known: its fix has no design | a new log record type |
+| a snapshot of a process's memory | yes | the echo of a heartbeat is a tag of a replica's status |
+| reused cluster time | yes | a stamp's third field is one more cap without effect (`ProvenanceCodec`). Clients of 0.4.0 must keep it, which needs a test |
+| an image beside a second lost copy | no: the reboot counts as a loss of the existing kind | |
+| the deadlock of deferred rows | no: only `MissingRows.findCommonRanges` changes | |
+| the simulator's untraced failures | not known | |
+| gaps that close for each stream | yes | a shard's `closedThrough` is a range with a new last byte. The origin's field stays the minimum |
+| the limit that marked a rollback | yes | a new last byte of a range, followed by that limit |
+| the exclusion of a peer that has long been silent | yes | a new log record type, tags of a replica's status for the exclusions and their echo, and a flag in a gap's `maxLimit` before the skipped members |
+| caps that are rounded down | no: a rounded cap is an ordinary cap | |
