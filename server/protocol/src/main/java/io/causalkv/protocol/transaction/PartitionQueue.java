@@ -43,6 +43,9 @@ final class PartitionQueue {
         void handleQueueClosed(PartitionQueue queue);
     }
 
+    /** Bounds the time of an event whose refusals cost no reads. */
+    private static final int MAX_REFUSAL_COUNT = 256;
+
     private final TransactionEnvironment environment;
     private final LocalNode node;
     private final DecisionPublisher publisher;
@@ -161,7 +164,8 @@ final class PartitionQueue {
         var refusals = new LinkedHashMap<PendingTransaction, Refusal>();
         var extended = new ArrayList<PendingTransaction>();
         UnseenWrites checked = null;
-        for (Iterator<PendingTransaction> iterator = waiting.iterator(); iterator.hasNext() && !cycle.isFull(); ) {
+        for (Iterator<PendingTransaction> iterator = waiting.iterator();
+                iterator.hasNext() && !cycle.isFull() && refusals.size() < MAX_REFUSAL_COUNT; ) {
             PendingTransaction pending = iterator.next();
             UnseenWrites unseen = pending.getUnseenWrites();
             if (unseen != null && !unseen.equals(checked)) {
@@ -195,7 +199,7 @@ final class PartitionQueue {
             arrivals.add(pending);
         }
         refusals.forEach(this::refuseRequest);
-        if (!extended.isEmpty() || (cycle.isFull() && !refusals.isEmpty())) {
+        if (!extended.isEmpty() || !refusals.isEmpty()) {
             notifyListener();
         }
         return cycle;
