@@ -75,6 +75,9 @@ public final class ShardExports {
         if (state.getSettleFrontier().getTimestamp() < maxPosition) {
             throw new IllegalStateException("its time is before that of the backup");
         }
+        if (!state.getRemovals().requestCheckpoint()) {
+            throw new IllegalStateException("a restart would repeat a removal of rows until its next checkpoint");
+        }
         Set<Integer> shardIds =
                 replicas.stream().map(replica -> replica.getShard().id()).collect(Collectors.toUnmodifiableSet());
         return new IngestionScope(

@@ -220,7 +220,7 @@ final class FaultGenerator {
         var outages = new OutageGenerator(random, map, firstStartMicros, groups);
         return switch (kind) {
             case RANDOM_FAULTS -> drawRandomFaults(14);
-            case ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE, DISK_LOSSES -> drawRandomFaults(8);
+            case ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE, RESTORES, DISK_LOSSES -> drawRandomFaults(8);
             // The last fault extends the period of the elections, which ElectionAdversary adds.
             case TRANSACTIONS ->
                 Stream.concat(

@@ -1,5 +1,6 @@
 package io.causalkv.simulator.scenario;
 
+import io.causalkv.core.Key;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.MergeReply;
@@ -8,8 +9,10 @@ import io.causalkv.protocol.message.SourceState;
 import io.causalkv.protocol.model.SourceRow;
 import io.causalkv.simulator.host.SimulatedNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -20,6 +23,7 @@ public final class RecordedSource {
 
     private final String name;
     private final Function<List<Integer>, ShardCopy> copyByShardIds;
+    private final Set<Key> undecidedKeys = new HashSet<>();
     private List<SourceRow> unreadRows = List.of();
 
     /** The argument of {@code copyByShardIds} is {@link MergeRequest#shardIds}. */
@@ -41,7 +45,8 @@ public final class RecordedSource {
                             opened -> readPages(
                                     node,
                                     shardIds,
-                                    new ShardCopy(((MergeReply.State) opened).state(), new ArrayList<>()),
+                                    new ShardCopy(
+                                            toSalvagedState(((MergeReply.State) opened).state()), new ArrayList<>()),
                                     copiesByShardId)));
         }
         return new RecordedSource(
@@ -53,12 +58,20 @@ public final class RecordedSource {
                         .orElseThrow());
     }
 
+    /** Returns whether it has offered an undecided entry of {@code key}, which a merge may commit although its origin has aborted it. */
+    public boolean hasOfferedUndecidedEntry(Key key) {
+        return undecidedKeys.contains(key);
+    }
+
     MergeReply handleRequest(MergeRequest request) {
         ShardCopy copy = copyByShardIds.apply(request.shardIds());
         return switch (request.operation()) {
             case MergeRequest.Describe _ -> new MergeReply.State(copy.state);
             case MergeRequest.Open _ -> {
                 unreadRows = copy.rows;
+                unreadRows.stream()
+                        .filter(row -> row.state() == SourceRow.State.UNDECIDED)
+                        .forEach(row -> undecidedKeys.add(row.getKey()));
                 yield new MergeReply.State(copy.state);
             }
             case MergeRequest.Read _ -> {
@@ -73,6 +86,18 @@ public final class RecordedSource {
     @Override
     public String toString() {
         return name;
+    }
+
+    private static SourceState toSalvagedState(SourceState state) {
+        return new SourceState(
+                state.nodeId(),
+                state.incarnation(),
+                state.epoch(),
+                state.proofs(),
+                state.hasAllAcknowledgedWrites(),
+                false,
+                null,
+                state.ingestions());
     }
 
     private static void readPages(

@@ -20,6 +20,8 @@ public enum ScenarioKind {
     DEAD_NODES(0),
     /** Transactions during repeated elections, reboots and disk losses among one shard's members, and during splits and moves. */
     TRANSACTIONS(0),
+    /** A keyspace is restored from a repository during faults and topology changes. Two replicas are then wiped, and merged with old backups and volumes. */
+    RESTORES(0),
     /** A node returns with an old disk while all nodes that could prove that are down, with caps and restarts. */
     HIDDEN_ROLLBACK(0),
     /** Two failure groups go down together. */
@@ -63,7 +65,8 @@ public enum ScenarioKind {
                 || this == REPEATED_DAMAGE
                 || this == SITE_SESSION
                 || this == DEAD_NODES
-                || this == TRANSACTIONS;
+                || this == TRANSACTIONS
+                || this == RESTORES;
     }
 
     /** Returns whether a shard can lose more disks than the guarantees cover. */
@@ -82,6 +85,7 @@ public enum ScenarioKind {
                     SITE_SESSION,
                     DEAD_NODES,
                     TRANSACTIONS,
+                    RESTORES,
                     HIDDEN_ROLLBACK,
                     DISK_LOSSES,
                     VOLUME_FAULTS,

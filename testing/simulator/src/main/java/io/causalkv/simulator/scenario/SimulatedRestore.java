@@ -108,12 +108,7 @@ public final class SimulatedRestore {
             case ENDING -> {
                 hold = listKnownHolds().stream().reduce(hold, PurgeHold::mergeWith);
                 sendHold();
-                phase = listKnownHolds().stream()
-                                        .filter(known -> !known.isActive())
-                                        .count()
-                                > 1
-                        ? Phase.ENDED
-                        : Phase.ENDING;
+                phase = listParticipants().stream().allMatch(this::hasEndedHold) ? Phase.ENDED : Phase.ENDING;
             }
             case ENDED -> {
                 return;
@@ -138,10 +133,19 @@ public final class SimulatedRestore {
                 .toList();
     }
 
-    private void ingestOnAllNodes() {
-        List<SimulatedNode> nodes = cluster.getMap().findParticipantIds().stream()
+    private boolean hasEndedHold(SimulatedNode node) {
+        PurgeHold known = node.isRunning() ? node.getProtocol().getPurgeHolds().findHold(hold.name()) : null;
+        return known != null && !known.isActive();
+    }
+
+    private List<SimulatedNode> listParticipants() {
+        return cluster.getMap().findParticipantIds().stream()
                 .mapToObj(cluster::getNode)
                 .toList();
+    }
+
+    private void ingestOnAllNodes() {
+        List<SimulatedNode> nodes = listParticipants();
         sendHold();
         if (nodes.stream().allMatch(this::hasAllFiles)) {
             environment.traceOperation(() -> "all nodes have ingested " + hold);

@@ -3,6 +3,8 @@ package io.causalkv.simulator.durability;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
@@ -10,18 +12,27 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.FeedRetention;
 import io.causalkv.core.map.Keyspace;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.ShardCursor;
+import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.Row;
+import io.causalkv.simulator.SeedResult;
+import io.causalkv.simulator.Simulation;
+import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.simulator.runtime.Trace;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.RecordedSource;
+import io.causalkv.simulator.scenario.ScenarioGenerator;
+import io.causalkv.simulator.scenario.ScenarioKind;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.scenario.SimulatedBackups;
 import io.causalkv.simulator.scenario.SimulatedOperator;
@@ -31,6 +42,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,6 +164,38 @@ class RepositoryRestoreTest {
 
         assertRefusal(readChanges(1, RESTORED_KEY, cursor), ErrorCode.FEED_EXPIRED);
         assertRefusal(readChanges(0, RESTORED_KEY, cursor), ErrorCode.FEED_EXPIRED);
+    }
+
+    /** A replay of the map that drops its shard would also remove the rows that the node ingests after it has joined again. */
+    @Test
+    void ingestsNothingUntilACheckpointHasReplacedARemovalOfRows() {
+        startCluster(6, 0);
+        ClusterMap map = cluster.getCluster().getMap();
+        Shard dropped = new Shard(1, Shard.NO_PARENT, 0, List.of(Member.createFounder(3), Member.createFounder(4)));
+        ClusterMap next = map.createSuccessor(List.of(map.getShards().getFirst(), dropped));
+        PurgeHold hold =
+                PurgeHold.createIngestion("backup", "", cluster.getCluster().getClusterTimeMicros());
+        ProtocolNode protocol = cluster.getNode(1).getProtocol();
+        cluster.getNode(1).runAction(_ -> protocol.getPurgeHolds().mergeHold(hold));
+        cluster.runFor(100 * MILLISECOND);
+        ThrowingCallable getScope = () -> protocol.getExports().getIngestionScope(hold.name(), 0);
+
+        cluster.getCluster().commitMap(next);
+        cluster.getNode(1).runAction(_ -> protocol.installMap(next));
+        cluster.runUntil(() -> protocol.getMap().getEpoch() == next.getEpoch(), SECOND);
+
+        assertThatIllegalStateException().isThrownBy(getScope).withMessageContaining("checkpoint");
+        cluster.runUntil(() -> catchThrowable(getScope) == null, SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void passesTheScenarioOfRestores(long seed) {
+        SeedResult result = Simulation.runScenario(
+                seed, ScenarioGenerator.drawScenario(seed, ScenarioKind.RESTORES), Trace.NONE, MessageFilter.NONE);
+
+        assertThat(result.error()).isNull();
+        assertThat(result.counters().getSum("event.loss_accepted")).isPositive();
     }
 
     @Test
