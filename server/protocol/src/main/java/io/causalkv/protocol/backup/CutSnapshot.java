@@ -3,6 +3,7 @@ package io.causalkv.protocol.backup;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.backup.ShardCoverage.LimitBound;
 import io.causalkv.protocol.backup.ShardCoverage.StreamCoverage;
 import io.causalkv.protocol.model.Entry;
@@ -18,11 +19,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The unsettled writes that one replica adds to a cut, and the coverage that they have together with its store. */
 record CutSnapshot(List<Row> rows, ShardCoverage coverage) {
-    /** {@code cut} has the cut's position as its timestamp, and caps for the streams that have stopped. */
+    /**
+     * {@code cut} has the cut's position as its timestamp, and caps for the streams that have stopped. The snapshot includes the
+     * undecided writes inside gaps, each of which is acknowledged or indeterminate.
+     */
     static CutSnapshot takeSnapshot(DurableState state, Replica replica, Context cut, DependencyCollector collector) {
         var rows = new ArrayList<Row>();
         var streams = new ArrayList<StreamCoverage>();
@@ -32,13 +37,15 @@ record CutSnapshot(List<Row> rows, ShardCoverage coverage) {
             int origin = stream.getOrigin();
             long readablePosition = Math.min(replica.getReadablePosition(stream), cut.getTimestamp());
             long gaplessPosition = state.getGaps().getOpenRanges(origin).stream()
+                    .filter(range -> mayAffectShard(
+                            state.getMap(), range, replica.getShard().id()))
                     .mapToLong(GapTable.Range::start)
                     .reduce(StreamGap.lowerToGapStart(readablePosition, stream.getGaps()), Math::min);
             int joinEpoch = Objects.requireNonNull(replica.getShard().findMember(origin))
                     .joinEpoch();
             streams.add(new StreamCoverage(origin, joinEpoch, gaplessPosition));
             boundsByOrigin.merge(origin, readablePosition, Math::min);
-            for (UnsettledWrite write : listCommittedWrites(stream, cut.getTimestamp())) {
+            for (UnsettledWrite write : listWrites(stream, cut.getTimestamp())) {
                 Entry.Write entry = write.getEntry();
                 Cap exceededCap = cut.getCaps().stream()
                         .filter(entry.dependencies()::exceedsCap)
@@ -71,10 +78,17 @@ record CutSnapshot(List<Row> rows, ShardCoverage coverage) {
         return new CutSnapshot(rows, new ShardCoverage(state.getMap().getEpoch(), streams, bounds, exportedDots));
     }
 
-    private static List<UnsettledWrite> listCommittedWrites(OriginStream stream, long maxPosition) {
+    /** A shard that {@code map} lacks may have been split from {@code shardId}. */
+    private static boolean mayAffectShard(ClusterMap map, GapTable.Range range, int shardId) {
+        return range.shardId() >= map.getShards().size() || map.isDescendant(shardId, range.shardId());
+    }
+
+    private static List<UnsettledWrite> listWrites(OriginStream stream, long maxPosition) {
         var writes = new ArrayList<UnsettledWrite>();
         stream.visitWrites(0, writes::add);
-        writes.removeIf(write -> !write.isCommitted() || write.getPosition() > maxPosition);
+        Set<UnsettledWrite> gapWrites = Set.copyOf(stream.getUndecidedGapWrites());
+        writes.removeIf(
+                write -> !(write.isCommitted() || gapWrites.contains(write)) || write.getPosition() > maxPosition);
         return writes;
     }
 }

@@ -9,6 +9,7 @@ import io.causalkv.protocol.state.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes of one shard that a reader of its rows has seen. Any replica can continue from it. It advances while a
@@ -16,13 +17,18 @@ import java.util.stream.Stream;
  *
  * @param position the reader has every committed write up to it, or a newer version, except in {@code laggingStreams}
  * @param resetPosition the time of the last event that changed rows outside the streams, such as an accepted loss
+ * @param hasUndecidedWrites whether the reader has writes that the shard may still discard. Null in the backups of release 0.4.0
  */
-public record SettledCursor(long position, List<LaggingStream> laggingStreams, long resetPosition) {
+public record SettledCursor(
+        long position,
+        List<LaggingStream> laggingStreams,
+        long resetPosition,
+        @Nullable Boolean hasUndecidedWrites) {
     /** A stream that the reader has only up to {@code position}. */
     public record LaggingStream(int origin, int joinEpoch, long position) {}
 
     /** Returns what a reader has once it has read the rows that {@code replica} stores now. */
-    static SettledCursor captureCursor(DurableState state, Replica replica) {
+    static SettledCursor captureCursor(DurableState state, Replica replica, boolean hasUndecidedWrites) {
         long position = state.getSettleFrontier().getTimestamp();
         var laggingStreams = new ArrayList<LaggingStream>();
         for (Member member : replica.getShard().members()) {
@@ -33,13 +39,21 @@ public record SettledCursor(long position, List<LaggingStream> laggingStreams, l
                 laggingStreams.add(new LaggingStream(member.nodeId(), member.joinEpoch(), settledPosition));
             }
         }
-        return new SettledCursor(position, List.copyOf(laggingStreams), findResetPosition(state, replica));
+        return new SettledCursor(
+                position, List.copyOf(laggingStreams), findResetPosition(state, replica), hasUndecidedWrites);
+    }
+
+    static boolean holdsUndecidedWrites(Replica replica, long maxPosition) {
+        return replica.getStreams().stream()
+                .flatMap(stream -> stream.getUndecidedGapWrites().stream())
+                .anyMatch(write -> write.getPosition() <= maxPosition);
     }
 
     /** Returns whether rows of {@code replica} may have changed outside the streams since the reader has read them. */
     boolean precedesReset(DurableState state, Replica replica) {
         return findResetPosition(state, replica) > resetPosition
-                || position <= state.getHolds().getIngestions().findLastEnd();
+                || position <= state.getHolds().getIngestions().findLastEnd()
+                || (Boolean.TRUE.equals(hasUndecidedWrites) && !holdsUndecidedWrites(replica, Long.MAX_VALUE));
     }
 
     private static long findResetPosition(DurableState state, Replica replica) {
@@ -70,7 +84,7 @@ public record SettledCursor(long position, List<LaggingStream> laggingStreams, l
         return laggingStreams.stream().mapToLong(LaggingStream::position).reduce(position, Math::min);
     }
 
-    /** Returns the cursor of a reader that has read some keys at this cursor, and the others at {@code other}. */
+    /** Returns the cursor of a reader that has read some keys at this cursor, and the others at {@code other}, by scans. */
     SettledCursor intersectWith(SettledCursor other) {
         long minPosition = Math.min(position, other.position);
         List<LaggingStream> all = Stream.concat(laggingStreams.stream(), other.laggingStreams.stream())
@@ -83,6 +97,6 @@ public record SettledCursor(long position, List<LaggingStream> laggingStreams, l
                                 && lower.joinEpoch == lagging.joinEpoch
                                 && lower.position < lagging.position))
                 .toList();
-        return new SettledCursor(minPosition, lowest, Math.min(resetPosition, other.resetPosition));
+        return new SettledCursor(minPosition, lowest, Math.min(resetPosition, other.resetPosition), false);
     }
 }

@@ -2,6 +2,7 @@ package io.causalkv.protocol.backup;
 
 import io.causalkv.core.Locator;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.backup.ExportException.Kind;
@@ -171,7 +172,8 @@ public final class ShardExport {
         long sincePosition = cursor.findSincePosition(replica);
         if (cursor.precedesReset(state, replica)) {
             throw createFailure(
-                    "a loss, a restore or a restart of cluster time has followed the last backup", Kind.RESET);
+                    "a loss, a restore, a restart of cluster time or a late decision has followed the last backup",
+                    Kind.RESET);
         }
         checkTombstonesAreKept(replica, sincePosition);
         if (state.getSettleFrontier().getTimestamp() > request.cutPosition()) {
@@ -212,16 +214,26 @@ public final class ShardExport {
             return "it lacks the last writes of node " + behind.getOrigin();
         }
         for (OriginStream stream : replica.getStreams()) {
-            if (stream.getUndecidedGapWrites().stream().anyMatch(write -> write.getPosition() <= cut.getTimestamp())) {
+            if (stream.getUndecidedGapWrites().stream().anyMatch(write -> write.getPosition() <= cut.getTimestamp())
+                    && !canExportUndecidedWrites(replica, cut)) {
                 return "node " + stream.getOrigin() + " has restarted with writes that are still undecided";
             }
         }
         return state.getFrontier().getTimestamp() < cut.getTimestamp() ? "its frontier has not reached the cut" : null;
     }
 
+    /** Only a second copy decides a write inside a gap, so a cut does not wait for that once all such members have stopped. */
+    private boolean canExportUndecidedWrites(Replica replica, Context cut) {
+        return FeatureLevels.hasLevel6(node.getMap())
+                && replica.listPeers().stream()
+                        .filter(peer -> peer.isSecondCopyFor(node.id(), node.getMap()))
+                        .allMatch(peer -> cut.getLimit(peer.nodeId()) < cut.getTimestamp());
+    }
+
     private void open(
             Replica replica, VersionStore.RowCursor rows, long sincePosition, @Nullable ShardCoverage coverage) {
-        SettledCursor cursor = SettledCursor.captureCursor(state, replica);
+        SettledCursor cursor = SettledCursor.captureCursor(
+                state, replica, coverage != null && SettledCursor.holdsUndecidedWrites(replica, request.cutPosition()));
         opened = new Opened(replica, rows, cursor, sincePosition, state.getDamageCount(), coverage);
     }
 
