@@ -43,7 +43,7 @@ In the run below, the increments stayed at 2.1 to 2.9 MB in the outage, and the 
 | **every replica ingests the files with their old versions** | Chosen. Files commute, so a chain needs no merge, and revisions and the headers of hashes keep their meaning |
 
 Ingestion is outside the streams, which needs five rules. A hold stops all purges, since a tombstone may arrive before its value. Anti-entropy pauses. The settled bounds are raised, or a wiped replica would copy nothing.
-A node whose replicas change starts again, since a copy from a peer that has not finished drops rows. Backups of the new cluster start new scans. No simulation covers these; `RepositoryBackupTest` wipes a node during and after a restore.
+A node whose replicas change starts again, since a copy from a peer that has not finished drops rows. Backups of the new cluster start new scans. The simulator's scenario `RESTORES` covers these, and `RepositoryBackupTest` wipes a node during and after a restore.
 
 A restart also makes a node start again, because its progress is in memory. At 7 TB that can cost 10 to 19 hours.
 
@@ -54,7 +54,7 @@ Reading the old restore found a bug: it gave the expired fields of a hash new ve
 There is no lock. A conditional put decides between two commands, and a prune skips the objects whose number is above the newest backup's. Each backup lists all its segments, so a prune follows no chain. At 2 PB that list
 has about 500,000 entries; that size was not run.
 
-The AWS SDK with `HttpURLConnection` adds 8.5 MB of jars and no Netty. Its first request takes a second or more, so a node opens the cut before it creates the client.
+The AWS SDK with [Apache's HTTP client](bugs/s3_early_refusal_loses_store_message.md) adds 11 MB of jars and no Netty. Its first request takes a second or more, so a node opens the cut before it creates the client.
 
 The schedule is a command and not a service of the nodes, which then store no credentials and elect nobody.
 

@@ -1,5 +1,6 @@
 package io.causalkv.cli;
 
+import io.causalkv.backup.BackupOptions;
 import io.causalkv.backup.repository.Repository;
 import io.causalkv.backup.repository.RepositoryAddress;
 import io.causalkv.backup.store.S3Credentials;
@@ -8,6 +9,7 @@ import io.causalkv.storage.io.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -46,13 +48,16 @@ final class RepositoryOptions {
     private CommandSpec command;
 
     Repository openRepository(String url) throws IOException {
+        // The commands that have this option define it in different mixins.
+        int retrySeconds = command.commandLine().getParseResult().matchedOptionValue("--retry-seconds", (int)
+                BackupOptions.DEFAULT.retryTimeout().toSeconds());
         if (urlsByRegion.containsKey(RepositoryAddress.MAIN_REGION)) {
             throw new IllegalArgumentException("--regional-store needs a region, as in eu=URL");
         }
         S3Credentials credentials = secretFile == null
                 ? new S3Credentials(accessKeyId, getVariable("AWS_SECRET_ACCESS_KEY"), getVariable("AWS_SESSION_TOKEN"))
                 : new S3Credentials(accessKeyId, TextFile.readText(secretFile).strip(), "");
-        return new Repository(RepositoryAddress.of(url, urlsByRegion, credentials));
+        return new Repository(RepositoryAddress.of(url, urlsByRegion, credentials), Duration.ofSeconds(retrySeconds));
     }
 
     /** Returns {@code backup}, which is no {@linkplain StoreUrl#isUrl URL}, as a path, and refuses {@code repositoryOnlyOptions}. */

@@ -41,12 +41,21 @@ final class BackupDriver {
         /** Returns null if the nodes send their objects to {@link #getReceiver}. */
         TaskSpec.@Nullable Target getTarget();
 
+        /** Returns the {@link Routes#findRestrictions restrictions} for which the routes were planned, or null if none apply. */
+        @Nullable
+        Map<String, List<String>> getRestrictions();
+
         ClusterTasks.ObjectReceiver getReceiver();
 
         String createSegmentName();
 
         /** Keeps the progress of an unfinished backup, if a later command can use it. */
         void saveDraft(BackupContents contents) throws IOException;
+    }
+
+    /** A keyspace's regions have changed since the routes were planned. */
+    static final class RestrictionsChangedException extends IOException {
+        private static final long serialVersionUID = 1;
     }
 
     record Result(BackupContents contents, BackupRun.Cut cut) {}
@@ -65,8 +74,7 @@ final class BackupDriver {
     private final List<Segment> addedSegments = new ArrayList<>();
     private final AtomicLong rowCount = new AtomicLong();
 
-    /** When the backup first had to wait after its last progress. */
-    private @Nullable Long stalledNanos;
+    private final RetryDeadline deadline;
 
     private long roundBytes;
     private long lastRoundBytes = Long.MAX_VALUE;
@@ -78,6 +86,7 @@ final class BackupDriver {
         this.hold = hold;
         this.destination = destination;
         this.options = options;
+        deadline = new RetryDeadline(options.retryTimeout());
     }
 
     /** Continues from {@code start}, which is an earlier backup, a draft, or empty. */
@@ -98,8 +107,8 @@ final class BackupDriver {
                 hold.renewIfDue();
                 if (hasUnsavedProgress && System.nanoTime() - nextSaveNanos > 0) {
                     long startNanos = System.nanoTime();
-                    destination.saveDraft(collectContents(start, run));
                     hasUnsavedProgress = false;
+                    destination.saveDraft(collectContents(start, run));
                     // No task starts during a save, and a draft of petabytes takes seconds.
                     long endNanos = System.nanoTime();
                     nextSaveNanos =
@@ -125,7 +134,7 @@ final class BackupDriver {
         return start.advanceTo(run.getMap(), run.getChain(), addedSegments);
     }
 
-    private void startTasks(BackupRun run, Routes routes, ExecutorService executor) {
+    private void startTasks(BackupRun run, Routes routes, ExecutorService executor) throws IOException {
         BackupRun.ClusterView view;
         try {
             view = cluster.fetchView();
@@ -134,13 +143,23 @@ final class BackupDriver {
             viewProblem = e.getMessage();
             return;
         }
+        Map<String, List<String>> restrictions = destination.getRestrictions();
+        if (restrictions != null && !restrictions.equals(Routes.findRestrictions(view.map()))) {
+            throw new RestrictionsChangedException();
+        }
         cancelStalledTasks(view);
+        // Otherwise tasks that each take long to fail would follow each other without end.
+        if (deadline.hasPassed(System.nanoTime())) {
+            run.finishRoundIfEnded(view);
+            return;
+        }
         for (BackupRun.Task task : run.startTasks(view)) {
             var spec = new TaskSpec.Export(
                     task.request(),
                     task.generation(),
                     destination.createSegmentName(),
                     routes,
+                    restrictions,
                     destination.getTarget(),
                     options.maxBytesPerSecond());
             String phase = task.request().cursor() == null ? "Copying" : "Changes";
@@ -197,23 +216,34 @@ final class BackupDriver {
                 addedSegments.add(result.segment());
                 roundBytes += isCut ? result.segment().rowBytes() : 0;
             }
-            stalledNanos = isCut ? stalledNanos : null;
+            if (!isCut) {
+                deadline.recordProgress();
+            }
         } catch (StoreRefusedException e) {
             throw e;
         } catch (ExportException e) {
-            run.handleFailure(completion.task, e);
+            handleFailure(run, completion.task, e);
         } catch (IOException e) {
-            run.handleFailure(
+            handleFailure(
+                    run,
                     completion.task,
                     new ExportException(String.valueOf(e.getMessage()), ExportException.Kind.UNAVAILABLE));
         }
         // A round is progress if it has shortened the next one much. Under load, every round finds some rows.
         if (isCut && !run.hasRunningTasks()) {
             if (roundBytes < lastRoundBytes / 2) {
-                stalledNanos = null;
+                deadline.recordProgress();
                 lastRoundBytes = roundBytes;
             }
             roundBytes = 0;
+        }
+    }
+
+    /** The failure of a cut counts at the end of its round. */
+    private void handleFailure(BackupRun run, BackupRun.Task task, ExportException failure) {
+        run.handleFailure(task, failure);
+        if (task.request().cursor() == null) {
+            deadline.recordFailure(System.nanoTime());
         }
     }
 
@@ -222,8 +252,8 @@ final class BackupDriver {
         if (problem == null || run.hasRunningTasks()) {
             return;
         }
-        stalledNanos = Objects.requireNonNullElse(stalledNanos, System.nanoTime());
-        if (System.nanoTime() - stalledNanos > options.retryTimeout().toNanos()) {
+        deadline.recordFailure(System.nanoTime());
+        if (deadline.hasPassed(System.nanoTime())) {
             throw new IOException("the backup has made no progress for "
                     + options.retryTimeout().toSeconds() + " s: " + problem);
         }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * Sends the {@link BackupHold} of one chain of backups to all nodes. No node must get it: a replica that has purged too
@@ -66,6 +67,20 @@ final class ChainHold {
                         contents.chain().findHoldPosition(contents.map(), nodeId),
                         cutPosition + toMicros(retention),
                         cutPosition));
+    }
+
+    /**
+     * Ends the hold of a failed attempt. The nodes keep only what an attempt from {@code base} needs, and only for the retention since
+     * its oldest export, so that repeated failures do not stop the purges.
+     */
+    void resetHolds(BackupContents base) {
+        long expiryPosition = base.chain().shards().stream()
+                .flatMap(shard -> Stream.ofNullable(shard.cursor()))
+                .mapToLong(cursor -> cursor.position() + toMicros(retention))
+                .min()
+                .orElse(0);
+        trySend(nodeId -> new BackupHold(
+                chainId, base.chain().findHoldPosition(base.map(), nodeId), expiryPosition, previousCutPosition));
     }
 
     void releaseHolds() {

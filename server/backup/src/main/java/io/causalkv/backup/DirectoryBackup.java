@@ -80,6 +80,11 @@ public final class DirectoryBackup {
         }
 
         @Override
+        public @Nullable Map<String, List<String>> getRestrictions() {
+            return null;
+        }
+
+        @Override
         public ClusterTasks.ObjectReceiver getReceiver() {
             return (name, bytes) -> {
                 Path file = store.resolveName(name);

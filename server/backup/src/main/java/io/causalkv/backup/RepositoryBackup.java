@@ -45,6 +45,16 @@ public record RepositoryBackup(
 
     /** Continues an unfinished backup if there is one. With {@code isFull}, it uses no object of an earlier backup. */
     public BackupSummary takeBackup(boolean isFull) throws IOException {
+        while (true) {
+            try {
+                return runAttempt(isFull);
+            } catch (BackupDriver.RestrictionsChangedException _) {
+                // The next attempt plans its routes again, and continues the draft.
+            }
+        }
+    }
+
+    private BackupSummary runAttempt(boolean isFull) throws IOException {
         ClusterMap map = cluster.fetchView().map();
         if (!FeatureLevels.hasLevel5(map)) {
             throw new IllegalArgumentException(FeatureLevels.describeMissingLevel5("a repository", map));
@@ -54,12 +64,14 @@ public record RepositoryBackup(
         Repository.Draft draft = repository.findDraft(number);
         BackupSummary previous = null;
         BackupContents earlier = draft != null && (draft.full() || !isFull) ? draft.contents() : null;
+        BackupContents base = draft == null ? null : draft.contents();
         try {
             previous = numbers.isEmpty() ? null : repository.readSummary(numbers.getLast());
             if (earlier == null && previous != null) {
                 // A full backup uses its regional stores too.
                 BackupContents previousContents = repository.readContents(previous);
                 earlier = isFull ? null : previousContents;
+                base = base == null ? previousContents : base;
             }
         } catch (StoreRefusedException e) {
             if (!isFull) {
@@ -70,19 +82,25 @@ public record RepositoryBackup(
                 Routes.planRoutes(map, repository.getAddress().urlsByRegion().keySet(), relocatableKeyspaces);
         long repositoryId = repository.initializeStores(map.getClusterId()).id();
         var destination = new RepositoryDestination(
-                repositoryId, number, isFull || previous == null || (draft != null && draft.full()));
+                repositoryId,
+                number,
+                isFull || previous == null || (draft != null && draft.full()),
+                Routes.findRestrictions(map));
         var hold = new ChainHold(cluster, repositoryId, retention, previous == null ? 0 : previous.cutPosition());
         try {
             BackupDriver.Result result =
                     new BackupDriver(cluster, hold, destination, options).runBackup(planStart(earlier, map, routes));
-            destination.isHoldNeeded = true;
             BackupSummary summary = repository.commitBackup(number, result.contents(), result.cut());
             hold.advanceHolds(result.contents(), summary.cutPosition());
             return summary;
-        } finally {
-            if (numbers.isEmpty() && draft == null && !destination.isHoldNeeded) {
+        } catch (IOException | RuntimeException e) {
+            base = destination.savedDraft != null ? destination.savedDraft : base;
+            if (base == null) {
                 hold.releaseHolds();
+            } else {
+                hold.resetHolds(base);
             }
+            throw e;
         }
     }
 
@@ -152,9 +170,11 @@ public record RepositoryBackup(
         private final long repositoryId;
         private final long number;
         private final boolean isFull;
-        private boolean isHoldNeeded;
+        private final Map<String, List<String>> restrictions;
+        private @Nullable BackupContents savedDraft;
 
-        RepositoryDestination(long repositoryId, long number, boolean isFull) {
+        RepositoryDestination(long repositoryId, long number, boolean isFull, Map<String, List<String>> restrictions) {
+            this.restrictions = restrictions;
             this.repositoryId = repositoryId;
             this.number = number;
             this.isFull = isFull;
@@ -163,6 +183,11 @@ public record RepositoryBackup(
         @Override
         public TaskSpec.Target getTarget() {
             return new TaskSpec.Target(repository.getAddress(), repositoryId);
+        }
+
+        @Override
+        public Map<String, List<String>> getRestrictions() {
+            return restrictions;
         }
 
         @Override
@@ -178,7 +203,7 @@ public record RepositoryBackup(
         @Override
         public void saveDraft(BackupContents contents) throws IOException {
             repository.writeDraft(number, new Repository.Draft(isFull, contents));
-            isHoldNeeded = true;
+            savedDraft = contents;
         }
     }
 }

@@ -16,6 +16,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.protocol.model.PurgeHold;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -39,7 +40,7 @@ public final class RepositoryRestorer {
     private static final int SEGMENTS_PER_TASK = 256;
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
-    /** A node needs some time to learn of the hold, and to reach the backup's time. */
+    /** A node needs some time to learn of the hold, and to settle the backup's time. */
     private static final Duration MIN_RETRY_TIMEOUT = Duration.ofSeconds(10);
 
     private interface NodeAction {
@@ -77,9 +78,13 @@ public final class RepositoryRestorer {
                 var cluster = new ClusterTasks(target.map(), target.connector())) {
             var restoreHolds = new RestoreHolds(target, holds, restoreId, !keyspaces.isEmpty());
             PurgeHold hold = restoreHolds.openHold(resume, (name, timestamp) -> {
+                waitUntilCutHasPassed(holds);
                 checkEmpty(cluster);
                 return PurgeHold.createIngestion(
-                        name, target.user(), timestamp, FeatureLevels.hasLevel6(target.map()) ? keyspaces : Set.of());
+                        name,
+                        target.user(),
+                        Math.max(timestamp, backup.cutPosition()),
+                        FeatureLevels.hasLevel6(target.map()) ? keyspaces : Set.of());
             });
             if (!hold.isFinished()) {
                 try {
@@ -87,9 +92,10 @@ public final class RepositoryRestorer {
                 } catch (IOException e) {
                     throw new IOException(e.getMessage() + ". The restore is unfinished; continue it with --resume", e);
                 }
-                if (!holds.publishHold(hold.withFinishedPart(0)).isFinished()) {
-                    throw new IOException("no node has recorded the end of the restore; run it again with --resume");
-                }
+            }
+            // Also for a finished restore, since nodes that share no shard with the others may have missed its end.
+            if (!holds.publishHold(hold.withFinishedPart(0)).isFinished()) {
+                throw new IOException("no node has recorded the end of the restore; run it again with --resume");
             }
         }
     }
@@ -113,6 +119,24 @@ public final class RepositoryRestorer {
                 homesByKeyspace.values().stream().flatMap(Set::stream).toList(),
                 Residency.findRestrictions(contents.map(), homesByKeyspace.keySet()));
         homesByKeyspace.keySet().forEach(keyspace -> target.checkKeyspace(Key.of(keyspace, "*")));
+    }
+
+    private Duration getRetryTimeout() {
+        return Collections.max(List.of(target.retryTimeout(), MIN_RETRY_TIMEOUT));
+    }
+
+    /** The rows keep their versions, so a write must not pass for a later one before every clock of this cluster is above them. */
+    private void waitUntilCutHasPassed(ClusterHolds holds) throws IOException {
+        Duration lead =
+                Duration.of(backup.cutPosition() - holds.findTimestampBefore(System.nanoTime()), ChronoUnit.MICROS);
+        if (lead.compareTo(getRetryTimeout()) > 0) {
+            throw new IllegalArgumentException(
+                    "the backup's time is " + lead.toSeconds()
+                            + " s ahead of this cluster's, so its rows would replace new writes. Correct the clocks, or restore it later");
+        }
+        if (lead.isPositive()) {
+            Futures.sleep(lead);
+        }
     }
 
     /** Also shows that every node is up, and can read the repository. */
@@ -184,7 +208,7 @@ public final class RepositoryRestorer {
         private boolean isFinished;
         private long nodeRowCount;
         private long maxNodeRowCount;
-        private long progressNanos;
+        private final RetryDeadline deadline = new RetryDeadline(getRetryTimeout());
 
         NodeRestore(ClusterTasks cluster, String holdName, int nodeId) {
             this.cluster = cluster;
@@ -194,13 +218,13 @@ public final class RepositoryRestorer {
 
         /** Returns true if the node has had all its rows since an earlier call. Otherwise it sends them. */
         boolean confirmOrRestore(ClusterMap map, List<UsedSegment> segments) throws IOException {
-            Duration timeout = Collections.max(List.of(target.retryTimeout(), MIN_RETRY_TIMEOUT));
-            progressNanos = System.nanoTime();
+            deadline.recordProgress();
             while (cluster.getMap().getEpoch() == map.getEpoch()) {
                 try {
                     return tryRestore(map, segments);
                 } catch (IOException e) {
-                    if (e instanceof StoreRefusedException || System.nanoTime() - progressNanos > timeout.toNanos()) {
+                    deadline.recordFailure(System.nanoTime());
+                    if (e instanceof StoreRefusedException || deadline.hasPassed(System.nanoTime())) {
                         throw e;
                     }
                     Futures.sleep(RETRY_DELAY);
@@ -247,7 +271,7 @@ public final class RepositoryRestorer {
             nodeRowCount += count;
             if (nodeRowCount > maxNodeRowCount) {
                 maxNodeRowCount = nodeRowCount;
-                progressNanos = System.nanoTime();
+                deadline.recordProgress();
             }
             target.progress().reportProgress("Restoring", rowCount.addAndGet(count), totalRowCount);
         }

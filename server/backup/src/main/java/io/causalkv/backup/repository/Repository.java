@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -47,10 +48,17 @@ public final class Repository implements AutoCloseable {
     public record Draft(boolean full, BackupContents contents) {}
 
     private final Map<String, ObjectStore> storesByUrl = new TreeMap<>();
+    private final Duration retryTimeout;
     private RepositoryAddress address;
 
-    /** Sends no request. Throws {@link IllegalArgumentException} if a URL is invalid. */
+    /** Creates a repository that repeats no call, for a task that its command repeats. */
     public Repository(RepositoryAddress address) {
+        this(address, Duration.ZERO);
+    }
+
+    /** Sends no request. Throws {@link IllegalArgumentException} if a URL is invalid. Calls are repeated for {@code retryTimeout}. */
+    public Repository(RepositoryAddress address, Duration retryTimeout) {
+        this.retryTimeout = retryTimeout;
         this.address = address;
         address.urlsByRegion().values().forEach(this::openStore);
     }
@@ -119,7 +127,11 @@ public final class Repository implements AutoCloseable {
 
     /** Returns the numbers of the complete backups, in ascending order. */
     public List<Long> listNumbers() throws IOException {
-        try (Stream<ObjectStore.Entry> objects = getMainStore().listObjects(BACKUP_DIRECTORY)) {
+        return listNumbers(getMainStore());
+    }
+
+    private static List<Long> listNumbers(ObjectStore store) throws IOException {
+        try (Stream<ObjectStore.Entry> objects = store.listObjects(BACKUP_DIRECTORY)) {
             return objects.map(object -> object.name().substring(BACKUP_DIRECTORY.length() + 1))
                     .filter(name -> name.matches("[0-9]{8,18}\\.json\\.gz"))
                     .map(name -> Long.parseLong(name.substring(0, name.length() - SUFFIX.length())))
@@ -213,16 +225,26 @@ public final class Repository implements AutoCloseable {
                 sumSegments(segments, segment -> segment.isWrittenFor(number) ? segment.storedBytes() : 0),
                 Segment.createName(number) + "/contents" + SUFFIX);
         store.putObject(summary.contentsName(), BackupJson.encodeObject(contents));
-        byte[] encoded = BackupJson.encodeObject(summary);
-        // A prune may have deleted the other command's backup of this number, and this one's objects with it.
-        // A repeated put finds the object of its own first attempt.
-        if (listNumbers().stream().anyMatch(other -> other >= number)
-                || (!store.putIfAbsent(getSummaryName(number), encoded)
-                        && !Arrays.equals(BackupJson.readBytes(store, getSummaryName(number)), encoded))) {
+        if (!tryPutSummary(store, number, BackupJson.encodeObject(summary))) {
             throw new IOException("another command has completed backup " + number + " of " + describeRepository()
-                    + " meanwhile, so this one is discarded");
+                    + ", or a later one, meanwhile, so this one is discarded");
         }
         return summary;
+    }
+
+    /** A prune may have deleted another command's backup of this number, and this one's objects with it, but never the newest. */
+    static boolean tryPutSummary(ObjectStore store, long number, byte[] encoded) throws IOException {
+        String name = getSummaryName(number);
+        // A repeated put finds the object of its own first attempt.
+        if (listNumbers(store).stream().anyMatch(other -> other >= number)
+                || (!store.putIfAbsent(name, encoded) && !Arrays.equals(BackupJson.readBytes(store, name), encoded))) {
+            return false;
+        }
+        boolean isNewest = listNumbers(store).stream().noneMatch(other -> other > number);
+        if (!isNewest) {
+            store.deleteObject(name);
+        }
+        return isNewest;
     }
 
     public String describeRepository() throws IOException {
@@ -251,7 +273,7 @@ public final class Repository implements AutoCloseable {
     }
 
     synchronized ObjectStore openStore(String url) {
-        return storesByUrl.computeIfAbsent(url, _ -> StoreUrl.openStore(url, address.credentials()));
+        return storesByUrl.computeIfAbsent(url, _ -> StoreUrl.openStore(url, address.credentials(), retryTimeout));
     }
 
     private static Identity markStore(ObjectStore store, Identity identity) throws IOException {

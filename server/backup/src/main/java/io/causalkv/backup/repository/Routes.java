@@ -2,11 +2,13 @@ package io.causalkv.backup.repository;
 
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Assigns the rows of each keyspace to a store.
@@ -34,6 +36,13 @@ public record Routes(Map<String, String> regionsByPolicy) {
             }
         }
         return new Routes(regionsByPolicy);
+    }
+
+    /** Returns the regions of each restricted policy of {@code map}. Routes are valid under the maps with the same result. */
+    public static Map<String, List<String>> findRestrictions(ClusterMap map) {
+        return map.getKeyspaces().stream()
+                .filter(policy -> !policy.regions().isEmpty())
+                .collect(Collectors.toMap(Keyspace::name, Keyspace::regions));
     }
 
     /** Rows of different policies never share a file, so that a restore sends none to a node outside its regions. */

@@ -5,7 +5,6 @@ import io.causalkv.storage.io.Disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
@@ -14,30 +13,21 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Objects as files below one directory, which several machines may have mounted. Only their owner can read them. */
 public record DirectoryStore(Path root) implements ObjectStore {
-    private interface Contents {
-        void writeTo(OutputStream output) throws IOException;
-    }
+    /** It excludes the entries that a file server adds, such as {@code .snapshot} and {@code .nfs0001}. */
+    private static final Pattern NAME = Pattern.compile("\\w[\\w.-]*(/\\w[\\w.-]*)*");
 
-    @Override
-    public void putObject(String name, byte[] contents) throws IOException {
-        writeFile(name, output -> output.write(contents), true);
-    }
-
-    @Override
-    public void putFile(String name, Path file) throws IOException {
-        writeFile(name, output -> Files.copy(file, output), true);
-    }
-
-    @Override
-    public boolean putIfAbsent(String name, byte[] contents) throws IOException {
-        return writeFile(name, output -> output.write(contents), false);
-    }
+    private static final int NAMES_PER_PAGE = 1000;
 
     @Override
     public InputStream openObject(String name) throws IOException {
@@ -51,23 +41,34 @@ public record DirectoryStore(Path root) implements ObjectStore {
     }
 
     @Override
-    @SuppressWarnings("StreamResourceLeak") // The caller closes it.
-    public Stream<Entry> listObjects(String directory) throws IOException {
-        Path path = resolveName(directory);
-        if (Files.notExists(path)) {
-            return Stream.empty();
-        }
-        // Unlike Files.walk, this tolerates a temporary file that another process renames meanwhile.
-        return Files.list(path).flatMap(file -> {
-            String name = root.relativize(file).toString();
+    public Page listFirstPage(String directory) throws IOException {
+        return listPage(List.of(directory));
+    }
+
+    private Page listPage(List<String> unvisitedNames) throws IOException {
+        var names = new ArrayDeque<>(unvisitedNames);
+        var entries = new ArrayList<Entry>();
+        for (int count = 0; count < NAMES_PER_PAGE && !names.isEmpty(); count++) {
+            String name = names.pop();
+            Path path = resolveName(name);
             try {
-                return Files.isDirectory(file) ? listObjects(name) : Stream.of(new Entry(name, Files.size(file)));
+                BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+                if (attributes.isDirectory()) {
+                    try (Stream<Path> children = Files.list(path)) {
+                        children.map(child -> name + "/" + child.getFileName())
+                                .filter(NAME.asMatchPredicate())
+                                .forEach(names::push);
+                    }
+                } else {
+                    entries.add(new Entry(name, attributes.size()));
+                }
             } catch (NoSuchFileException _) {
-                return Stream.empty();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+                // The directory has no object yet, or another process has renamed a temporary file.
+            } catch (FileSystemException e) {
+                throw createFailure("list", name, e);
             }
-        });
+        }
+        return new Page(entries, names.isEmpty() ? null : () -> listPage(List.copyOf(names)));
     }
 
     /** Also deletes the directories that this empties, except those directly below the root. */
@@ -97,22 +98,24 @@ public record DirectoryStore(Path root) implements ObjectStore {
 
     /** Returns the file of an object. A name comes from a manifest, which must not reach other files. */
     public Path resolveName(String name) throws IOException {
-        if (!name.matches("\\w[\\w.-]*(/\\w[\\w.-]*)*")) {
+        if (!NAME.matcher(name).matches()) {
             throw new StoreRefusedException("'" + name + "' is not the name of an object of " + describeObject(""));
         }
         return root.resolve(name);
     }
 
-    private boolean writeFile(String name, Contents contents, boolean replacesExisting) throws IOException {
+    @Override
+    public boolean putContents(String name, Contents contents, boolean onlyIfAbsent) throws IOException {
         Path file = resolveName(name).toAbsolutePath();
         Path temporaryFile = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".tmp");
         try {
             createDirectory(file.resolveSibling(""));
-            try (OutputStream output = PrivateFiles.createFile(temporaryFile)) {
-                contents.writeTo(output);
+            try (InputStream input = contents.opener().call();
+                    OutputStream output = PrivateFiles.createFile(temporaryFile)) {
+                input.transferTo(output);
             }
             PrivateFiles.syncFile(temporaryFile);
-            if (replacesExisting) {
+            if (!onlyIfAbsent) {
                 Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             } else if (!tryLink(file, temporaryFile)) {
                 return false;

@@ -5,12 +5,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -20,7 +17,9 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -66,30 +65,33 @@ final class S3Store implements ObjectStore {
                 .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .httpClientBuilder(UrlConnectionHttpClient.builder()
+                // HttpURLConnection would discard the message of a refusal that takes the place of 100 Continue.
+                .httpClientBuilder(Apache5HttpClient.builder()
                         .connectionTimeout(CONNECTION_TIMEOUT)
                         .socketTimeout(SOCKET_TIMEOUT)
-                        .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
+                        .proxyConfiguration(ProxyConfiguration.builder()
+                                .useEnvironmentVariableValues(false)
+                                .build()))
                 .build();
     }
 
     @Override
-    public void putObject(String name, byte[] contents) throws IOException {
-        putBody(name, RequestBody.fromBytes(contents), null);
-    }
-
-    @Override
-    public void putFile(String name, Path file) throws IOException {
-        putBody(name, RequestBody.fromFile(file), null);
-    }
-
-    @Override
-    public boolean putIfAbsent(String name, byte[] contents) throws IOException {
+    public boolean putContents(String name, Contents contents, boolean onlyIfAbsent) throws IOException {
+        RequestBody body = RequestBody.fromContentProvider(
+                ContentStreamProvider.fromInputStreamSupplier(() -> openContents(contents)),
+                contents.byteCount(),
+                "application/octet-stream");
         try {
-            putBody(name, RequestBody.fromBytes(contents), "*");
+            sendRequest(
+                    "write",
+                    name,
+                    () -> client.putObject(
+                            request -> request.bucket(bucket).key(prefix + name).ifNoneMatch(onlyIfAbsent ? "*" : null),
+                            body));
             return true;
         } catch (StoreRefusedException e) {
-            if (e.getCause() instanceof S3Exception refusal
+            if (onlyIfAbsent
+                    && e.getCause() instanceof S3Exception refusal
                     && refusal.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
                 return false;
             }
@@ -106,14 +108,8 @@ final class S3Store implements ObjectStore {
     }
 
     @Override
-    public Stream<Entry> listObjects(String directory) throws IOException {
-        return Stream.iterate(
-                        Optional.of(listPage(directory, null)),
-                        Optional::isPresent,
-                        page -> page.filter(ListObjectsV2Response::isTruncated)
-                                .map(last -> listNextPage(directory, last)))
-                .flatMap(page -> page.orElseThrow().contents().stream())
-                .map(object -> new Entry(object.key().substring(prefix.length()), object.size()));
+    public Page listFirstPage(String directory) throws IOException {
+        return listPage(directory, null);
     }
 
     @Override
@@ -139,28 +135,25 @@ final class S3Store implements ObjectStore {
         client.close();
     }
 
-    private void putBody(String name, RequestBody body, @Nullable String ifNoneMatch) throws IOException {
-        sendRequest(
-                "write",
-                name,
-                () -> client.putObject(
-                        request -> request.bucket(bucket).key(prefix + name).ifNoneMatch(ifNoneMatch), body));
+    private static InputStream openContents(Contents contents) {
+        try {
+            return contents.opener().call();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    private ListObjectsV2Response listPage(String directory, @Nullable String token) throws IOException {
-        return sendRequest(
+    private Page listPage(String directory, @Nullable String token) throws IOException {
+        ListObjectsV2Response page = sendRequest(
                 "list",
                 directory,
                 () -> client.listObjectsV2(request ->
                         request.bucket(bucket).prefix(prefix + directory + "/").continuationToken(token)));
-    }
-
-    private ListObjectsV2Response listNextPage(String directory, ListObjectsV2Response page) {
-        try {
-            return listPage(directory, page.nextContinuationToken());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return new Page(
+                page.contents().stream()
+                        .map(object -> new Entry(object.key().substring(prefix.length()), object.size()))
+                        .toList(),
+                page.isTruncated() ? () -> listPage(directory, page.nextContinuationToken()) : null);
     }
 
     /** The client has already repeated a request that fails here. */

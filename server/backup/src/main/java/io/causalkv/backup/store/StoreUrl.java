@@ -3,6 +3,7 @@ package io.causalkv.backup.store;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +12,10 @@ import java.util.Set;
 /** Opens {@code file:///PATH} and {@code s3://BUCKET/PREFIX?endpoint=URL&region=NAME}. */
 public final class StoreUrl {
     private static final String DEFAULT_REGION = "us-east-1";
+    private static final Duration S3_IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+    /** It includes the time that a file server takes to make a whole file durable. */
+    private static final Duration DIRECTORY_IDLE_TIMEOUT = Duration.ofSeconds(60);
 
     private StoreUrl() {}
 
@@ -19,8 +24,34 @@ public final class StoreUrl {
         return text.matches("(?s)([a-zA-Z][a-zA-Z0-9+.-]*://|file:/).*");
     }
 
-    /** Sends no request. Throws {@link IllegalArgumentException} if {@code url} is invalid, or lacks its credentials. */
+    /** Returns a store that repeats no call. */
     public static ObjectStore openStore(String url, S3Credentials credentials) {
+        return openStore(url, credentials, Duration.ZERO);
+    }
+
+    /**
+     * Sends no request. Throws {@link IllegalArgumentException} if {@code url} is invalid, or lacks its credentials.
+     *
+     * @param retryTimeout for how long after its first failure a call is repeated
+     */
+    public static ObjectStore openStore(String url, S3Credentials credentials, Duration retryTimeout) {
+        ObjectStore store = createStore(url, credentials);
+        // An interruption closes the socket of a virtual thread, while a hung file system would block its carrier.
+        return new TimeLimitedStore(
+                store,
+                store instanceof S3Store
+                        ? new CallRunner(store.getUrl(), Thread.ofVirtual().factory(), S3_IDLE_TIMEOUT, retryTimeout)
+                        : new CallRunner(
+                                store.getUrl(),
+                                Thread.ofPlatform()
+                                        .name("backup-store")
+                                        .daemon()
+                                        .factory(),
+                                DIRECTORY_IDLE_TIMEOUT,
+                                retryTimeout));
+    }
+
+    static ObjectStore createStore(String url, S3Credentials credentials) {
         URI uri = parseUri(url);
         if ("file".equals(uri.getScheme())
                 && uri.getRawAuthority() == null

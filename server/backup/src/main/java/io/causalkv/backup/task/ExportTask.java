@@ -2,10 +2,12 @@ package io.causalkv.backup.task;
 
 import io.causalkv.backup.Futures;
 import io.causalkv.backup.repository.Repository;
+import io.causalkv.backup.repository.Routes;
 import io.causalkv.backup.repository.Segment;
 import io.causalkv.backup.repository.SegmentWriter;
 import io.causalkv.backup.store.ObjectSink;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.protocol.backup.ExportException;
 import io.causalkv.protocol.backup.ExportResult;
 import io.causalkv.protocol.backup.ShardExport;
 import io.causalkv.protocol.model.Row;
@@ -50,6 +52,8 @@ final class ExportTask {
             Opened opened = Futures.waitForResult(opening);
             // Waiting for a late stream does not need the permit, and a failure must not queue behind other exports.
             List<Row> firstPage = Futures.waitForResult(readRows(opened.export));
+            // The snapshot of a cut may be taken under a later map than that of its start.
+            checkRestrictions(spec, LoopCalls.callProtocol(node, (protocol, done) -> done.accept(protocol.getMap())));
             if (firstPage.isEmpty()) {
                 return new TaskResult(0, fetchResult(opened.export), null);
             }
@@ -63,6 +67,14 @@ final class ExportTask {
             throw Futures.createInterruption();
         } finally {
             var _ = opening.thenAcceptAsync(opened -> opened.export.cancelExport(), node.getEventLoop());
+        }
+    }
+
+    private static void checkRestrictions(TaskSpec.Export spec, ClusterMap map) {
+        if (spec.restrictions() != null && !spec.restrictions().equals(Routes.findRestrictions(map))) {
+            throw new ExportException(
+                    "the regions of a keyspace differ from those for which the backup has chosen its stores",
+                    ExportException.Kind.UNAVAILABLE);
         }
     }
 

@@ -10,6 +10,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.backup.ExportRequest;
 import io.causalkv.protocol.message.LogRecord.BackupHold;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public sealed interface TaskSpec {
     /**
      * Writes one segment.
      *
+     * @param restrictions those for which {@code routes} were planned, or null if the routes apply under any map
      * @param target null to send the objects to the command
      * @param maxBytesPerSecond of rows before compression, or 0
      */
@@ -40,6 +42,7 @@ public sealed interface TaskSpec {
             long generation,
             String segmentName,
             Routes routes,
+            @Nullable Map<String, List<String>> restrictions,
             @Nullable Target target,
             long maxBytesPerSecond)
             implements TaskSpec {}

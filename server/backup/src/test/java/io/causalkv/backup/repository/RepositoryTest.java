@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.causalkv.backup.Progress;
 import io.causalkv.backup.repository.BackupContents.UsedSegment;
 import io.causalkv.backup.store.ObjectSink;
+import io.causalkv.backup.store.ObjectStore;
 import io.causalkv.backup.store.S3Credentials;
 import io.causalkv.core.Key;
 import io.causalkv.core.Locator;
@@ -22,6 +23,7 @@ import io.causalkv.protocol.model.Row;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.NodeAllocator;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -128,6 +130,24 @@ class RepositoryTest {
         assertThatIOException()
                 .isThrownBy(() -> repository.commitBackup(1, contents, CUT))
                 .withMessageContaining("another command");
+    }
+
+    /** Backup 2 is completed, and backup 1 of another command is pruned, between the listing and the put of the late command. */
+    @Test
+    void withdrawsASummaryWhosePutHasFollowedALaterBackup() throws IOException {
+        BackupSummary later = repository.commitBackup(2, createContents(), CUT);
+        ObjectStore store = repository.getMainStore();
+        var delayingStore = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("putIfAbsent")) {
+                        store.putObject(Repository.getSummaryName(2), BackupJson.encodeObject(later));
+                    }
+                    return method.invoke(store, arguments);
+                });
+        store.deleteObject(Repository.getSummaryName(2));
+
+        assertThat(Repository.tryPutSummary(delayingStore, 1, new byte[1])).isFalse();
+        assertThat(repository.listNumbers()).containsExactly(2L);
     }
 
     /** A prune that took a damaged list for a shorter one would delete rows. */

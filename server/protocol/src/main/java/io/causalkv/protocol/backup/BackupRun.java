@@ -101,9 +101,7 @@ public final class BackupRun {
 
     /** Returns the tasks to start now. Each must end in {@link #handleResult} or {@link #handleFailure}. */
     public List<Task> startTasks(ClusterView view) {
-        if (round != null && !hasRunningTasks()) {
-            finishRound(round, view);
-        }
+        finishRoundIfEnded(view);
         if (round != null || cut != null || !followMap(view.map)) {
             return List.of();
         }
@@ -116,6 +114,13 @@ public final class BackupRun {
             return failedShardIds.isEmpty() ? startRound(view) : List.of();
         }
         return startScans(view);
+    }
+
+    /** Checks the cuts of a round whose tasks have all ended, and starts none. */
+    public void finishRoundIfEnded(ClusterView view) {
+        if (round != null && !hasRunningTasks()) {
+            finishRound(round, view);
+        }
     }
 
     public void handleResult(Task task, ExportResult result) {

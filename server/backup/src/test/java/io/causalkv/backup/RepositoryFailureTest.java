@@ -1,0 +1,130 @@
+package io.causalkv.backup;
+
+import static io.causalkv.backup.BackupFixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.causalkv.backup.repository.BackupContents;
+import io.causalkv.backup.repository.BackupSummary;
+import io.causalkv.backup.repository.Repository;
+import io.causalkv.backup.repository.Routes;
+import io.causalkv.backup.repository.Segment;
+import io.causalkv.backup.task.ClusterTasks;
+import io.causalkv.backup.task.TaskSpec;
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.Session;
+import io.causalkv.cluster.LocalCluster;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.protocol.backup.BackupChain;
+import io.causalkv.protocol.backup.BackupRun;
+import io.causalkv.protocol.backup.ExportException;
+import io.causalkv.protocol.backup.ExportRequest;
+import io.causalkv.server.admin.AdminClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("process")
+class RepositoryFailureTest {
+    private static LocalCluster cluster;
+    private static CausalKvClient client;
+    private static ClusterTasks tasks;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = BackupFixtures.startCluster("sites: {a: {}, b: {}, c: {}}");
+        client = BackupFixtures.connectClient(cluster, "a");
+        tasks = new ClusterTasks(cluster.getMap(), BackupFixtures::connectToNode);
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        tasks.close();
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void purgesTombstonesAfterTheRetentionAlthoughEveryAttemptFails() throws Exception {
+        Key key = Key.of("carts", "deleted");
+        Session session = client.openSession();
+        try (Repository repository = BackupFixtures.openRepository(directory);
+                AdminClient node = AdminClient.connect(
+                        BackupFixtures.connectToNode(cluster.getMap().getNodes().getFirst()))) {
+            var backup =
+                    new RepositoryBackup(tasks, repository, BackupOptions.DEFAULT, Duration.ofSeconds(1), Set.of());
+            backup.takeBackup(false);
+            Files.createFile(directory.resolve("data/00000002"));
+            session.deleteValue(key);
+            waitUntil(() -> BackupFixtures.listKeys(node).contains(key));
+
+            waitUntil(() -> {
+                assertThatIOException()
+                        .isThrownBy(() -> backup.takeBackup(false))
+                        .withMessageContaining("cannot write");
+                Thread.sleep(Duration.ofSeconds(2));
+                return !BackupFixtures.listKeys(node).contains(key);
+            });
+        }
+    }
+
+    @Test
+    void refusesAnExportWhoseRoutesWerePlannedForOtherRestrictions() {
+        var spec = new TaskSpec.Export(
+                new ExportRequest(0, 0, 0, 1, null, 0),
+                1,
+                Segment.createName(1),
+                Routes.MAIN_STORE,
+                Map.of("carts", List.of("eu")),
+                null,
+                0);
+
+        assertThatExceptionOfType(ExportException.class)
+                .isThrownBy(() -> tasks.runTask(tasks.listMemberIds().getFirst(), spec, _ -> {}))
+                .withMessageContaining("the regions of a keyspace");
+    }
+
+    @Test
+    void refusesToRestoreABackupFromTheFuture() throws IOException {
+        ClusterMap map = cluster.getMap();
+        var otherMap = new ClusterMap(
+                ~map.getClusterId(),
+                0,
+                map.getSites(),
+                map.getNodes(),
+                map.getKeyspaces(),
+                map.getShards(),
+                map.getRings());
+        try (Repository repository = BackupFixtures.openRepository(directory)) {
+            repository.initializeStores(otherMap.getClusterId());
+            BackupSummary backup = repository.commitBackup(
+                    1,
+                    new BackupContents(
+                            otherMap, BackupChain.EMPTY.followMap(otherMap), List.of(), Routes.MAIN_STORE, Map.of()),
+                    new BackupRun.Cut(tasks.fetchView().timeMicros() + 3_600_000_000L, List.of()));
+            var restorer = new RepositoryRestorer(
+                    BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED),
+                    repository,
+                    backup,
+                    Set.of());
+
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> restorer.restoreBackup(false))
+                    .withMessageContaining("ahead of this cluster's");
+        }
+    }
+}
