@@ -20,7 +20,7 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | keyspaces of a repository restore | the flag `1 << 13` in a hold's part count, and a list of names. Replies to commands omit it | a restore expires only its own keyspaces' cursors and proofs |
 | settled position of a directory backup | `format_version` 3 of `manifest.json` | a backup proves only the deletes of writes that it had |
 | undecided writes in a backup | `has_undecided_writes` in a shard's cursor is true | the shard is scanned again once they are decided |
-| refusals | the error numbers 17 to 19, in wire version 4 | a passed deadline, a conflict with a transaction, a put that needs a transaction |
+| refusals | the error numbers 17 and 18, in wire version 4 | a passed deadline, a conflict with a transaction |
 | statuses of decisions | a byte with the bit 0x80 and flags before a decision or a change of the register; consensus message type 9 | [clean votes and validations](logged-votes.md), and the expiry that a decision extends (tag 1) |
 | promised ballot | the tag 20 of a replica's status | an idle leader learns that it was deposed |
 | table files | RocksDB's format 6, and the empty file `store/level-6` | checksums cover the footer, the file and the offset |

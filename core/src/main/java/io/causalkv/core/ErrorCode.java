@@ -38,8 +38,6 @@ public enum ErrorCode {
     DEADLINE_PASSED(17, true),
     /** The write's version conflicts with a committed transaction. The attempt had no effect. */
     WRITE_CONFLICT(18, true),
-    /** The put would add a field to an empty hash that still has an expiry, which only a transaction can end. */
-    TRANSACTION_REQUIRED(19, true),
     KEY_TOO_LARGE(32, false),
     VALUE_TOO_LARGE(33, false),
     FRAME_TOO_LARGE(34, false),

@@ -44,6 +44,16 @@ public record PartitionMask(
                 : new PartitionMask(header.clearedThrough(), expiry, Versioned.NO_EXPIRY, tombstoneVersion);
     }
 
+    /** Returns whether {@code row} of {@code key} would regain a value or an expiry without the partition tombstone. */
+    public static boolean dependsOnTombstone(Key key, Versioned row, Version tombstoneVersion) {
+        return row.value() != null
+                && tombstoneVersion.isNewerThan(row.version())
+                && (PartitionHeader.isFieldKey(key)
+                        || (PartitionHeader.isHeaderKey(key)
+                                && PartitionHeader.decodeHeader(row.version(), row.value())
+                                        .hasExpiry()));
+    }
+
     public boolean hasPendingExpiry() {
         return pendingExpiry != Versioned.NO_EXPIRY;
     }

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends independent writes: each depends on the session's past before the batch, and none on another. Their dots are
+ * Sends independent writes, of one key or an atomic batch: each depends on the session's past before the batch, and none on another. Their dots are
  * collected apart from the session, and compacted while the batch runs so that any number of writes fits a context.
  */
 final class BatchWrite implements PolledTask {
@@ -35,7 +35,7 @@ final class BatchWrite implements PolledTask {
     private final Dispatcher dispatcher;
     private final SessionState session;
     private final SessionState initial;
-    private final List<Mutation> mutations;
+    private final List<List<Mutation>> writes;
     private final Callback<List<WriteOutcome>> callback;
     private final WriteOutcome[] outcomes;
     private final long deadlineMicros;
@@ -64,22 +64,22 @@ final class BatchWrite implements PolledTask {
     BatchWrite(
             Dispatcher dispatcher,
             SessionState session,
-            List<Mutation> mutations,
+            List<List<Mutation>> writes,
             long deadlineMicros,
             Callback<List<WriteOutcome>> callback) {
         this.dispatcher = dispatcher;
         this.session = session;
-        this.mutations = List.copyOf(mutations);
+        this.writes = List.copyOf(writes);
         this.deadlineMicros = deadlineMicros;
         this.callback = callback;
         initial = session.copyState();
-        outcomes = new WriteOutcome[mutations.size()];
-        initialCompaction = mutations.isEmpty() || initial.getContext().getDotCount() <= Limits.MAX_WRITE_DOTS
+        outcomes = new WriteOutcome[writes.size()];
+        initialCompaction = writes.isEmpty() || initial.getContext().getDotCount() <= Limits.MAX_WRITE_DOTS
                 ? null
                 : new InitialCompaction(
                         dispatcher,
                         initial.getContext(),
-                        mutations.get(0).key(),
+                        writes.get(0).get(0).key(),
                         Limits.MAX_WRITE_DOTS,
                         dispatcher.config.timeoutMicros() / 2,
                         this::replaceInitialContext);
@@ -157,7 +157,8 @@ final class BatchWrite implements PolledTask {
     }
 
     private void startWrite(int index, long nowMicros) {
-        Mutation mutation = mutations.get(index);
+        List<Mutation> mutations = writes.get(index);
+        Mutation mutation = mutations.get(0);
         if (nowMicros >= deadlineMicros) {
             outcomes[index] = new WriteOutcome(mutation.key(), null, NOT_STARTED);
             return;
@@ -171,7 +172,7 @@ final class BatchWrite implements PolledTask {
                             "the frontier has not covered the batch's earlier writes"));
             return;
         }
-        int byteCount = mutation.value() == null ? 0 : mutation.value().length;
+        long byteCount = Mutation.countBytes(mutations);
         inFlightCount++;
         inFlightBytes += byteCount;
         SessionState writer = initial.copyState();
@@ -186,10 +187,10 @@ final class BatchWrite implements PolledTask {
             }
             advanceTask();
         };
-        var write = new WriteOperation(
+        var write = WriteOperation.createBatch(
                 dispatcher,
                 writer,
-                mutation,
+                mutations,
                 Callback.of(
                         version -> recorder.accept(new WriteOutcome(mutation.key(), version, null)),
                         failure -> recorder.accept(new WriteOutcome(mutation.key(), null, failure))));

@@ -357,20 +357,27 @@ public final class ClientEngine {
      */
     public void writeBatch(SessionState session, List<Mutation> mutations, Callback<List<WriteOutcome>> callback) {
         startBatch(
-                session, mutations, dispatcher.host.getMonotonicMicros() + dispatcher.config.timeoutMicros(), callback);
+                session,
+                mutations.stream().map(List::of).toList(),
+                dispatcher.host.getMonotonicMicros() + dispatcher.config.timeoutMicros(),
+                callback);
     }
 
-    /** As {@link #writeBatch}, but the timeout applies to each write, and to the final wait for their replication. */
-    public void writeBatchWithoutDeadline(
-            SessionState session, List<Mutation> mutations, Callback<List<WriteOutcome>> callback) {
-        startBatch(session, mutations, Long.MAX_VALUE, callback);
+    /**
+     * As {@link #writeBatch}, for valid atomic batches. Each has one outcome, with its first key. The timeout applies to each
+     * batch, and to the final wait for their replication.
+     */
+    public void writeAtomicBatches(
+            SessionState session, List<List<Mutation>> batches, Callback<List<WriteOutcome>> callback) {
+        startBatch(session, batches, Long.MAX_VALUE, callback);
     }
 
     private void startBatch(
             SessionState session,
-            List<Mutation> mutations,
+            List<List<Mutation>> writes,
             long deadlineMicros,
             Callback<List<WriteOutcome>> callback) {
+        List<Mutation> mutations = writes.stream().flatMap(List::stream).toList();
         var keys = new HashSet<Key>();
         for (Mutation mutation : mutations) {
             if (!keys.add(mutation.key())) {
@@ -385,7 +392,7 @@ public final class ClientEngine {
         }
         if ((mutations.isEmpty() || checkSession(session, mutations.get(0).key(), callback)) && admitCall(callback)) {
             startTask(new BatchWrite(
-                    dispatcher, session, mutations, deadlineMicros, dispatcher.callQuota.releaseOnOutcome(callback)));
+                    dispatcher, session, writes, deadlineMicros, dispatcher.callQuota.releaseOnOutcome(callback)));
         }
     }
 

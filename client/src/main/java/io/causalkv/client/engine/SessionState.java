@@ -135,6 +135,19 @@ public final class SessionState {
         return new SessionState(context, versionFloor, startMicros);
     }
 
+    /** As {@link #copyState}, but the copy of a stable session is stable. */
+    public SessionState forkState() {
+        SessionState fork = copyState();
+        fork.inherited = isStable() ? Context.EMPTY : null;
+        return fork;
+    }
+
+    /** Adds what {@code fork}, a result of {@link #forkState}, has read. */
+    public void joinState(SessionState fork) {
+        lowerStartTime(fork.startMicros);
+        applyRead(Context.EMPTY, fork.context, fork.inherited);
+    }
+
     /** Adds the causal past of {@code other} to this session's. */
     public void mergeState(SessionState other) {
         // A start time is set before its context and read after it, so that no concurrent copy lacks it.

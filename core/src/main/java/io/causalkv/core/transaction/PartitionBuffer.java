@@ -111,14 +111,16 @@ final class PartitionBuffer {
             removeFieldExpiry();
             return;
         }
-        listMaskedKeys();
+        if (!stored.hasLevel6()) {
+            listMaskedKeys();
+        }
         clock.requireWriteBefore(expiry);
         if (clock.hasPassed(expiry)) {
             clearFields();
         } else {
             writeHeader(getMask().clearedThrough(), expiry);
         }
-        storeItem(PartitionHeader.createTimerKey(rootKey), EMPTY, Math.max(expiry, clock.getRevision() + 1));
+        writeTimer(Math.max(expiry, clock.getRevision() + 1));
     }
 
     /** Even an absent root item gets a tombstone, because an import may still bring an older value. */
@@ -126,6 +128,11 @@ final class PartitionBuffer {
         List.copyOf(getItems().keySet()).forEach(this::deleteItem);
         deleteItem(rootKey);
         removeFieldExpiry();
+        if (stored.hasLevel6() && PartitionHeader.fitsPartition(rootKey)) {
+            Version version =
+                    deleteItem(PartitionHeader.createTombstoneKey(rootKey)).version();
+            mask = new PartitionMask(mask.clearedThrough(), mask.pendingExpiry(), mask.passedExpiry(), version);
+        }
     }
 
     /** Writes a tombstone if {@code value} is null or {@code expiry} has passed. */
@@ -212,10 +219,23 @@ final class PartitionBuffer {
         writeHeader(mask.clearedThrough(), Versioned.NO_EXPIRY);
         // Even an unchanged timer is written, because only a batch has the partition dot that the readers of fields
         // check.
-        Key timerKey = PartitionHeader.createTimerKey(rootKey);
-        Versioned timer = findState(timerKey);
-        long timerExpiry = timer == null || mask.clearedThrough() == 0 ? Versioned.NO_EXPIRY : timer.expiry();
-        storeItem(timerKey, timerExpiry == Versioned.NO_EXPIRY ? null : EMPTY, timerExpiry);
+        writeTimer(mask.clearedThrough() == 0 ? Versioned.NO_EXPIRY : getTimerExpiry());
+    }
+
+    /** From feature level 6, the timer stays due while the header has a {@code clearedThrough}. Only a sweep moves it to {@code expiry}. */
+    private void writeTimer(long expiry) {
+        long timerExpiry = stored.hasLevel6() && mask.clearedThrough() > 0
+                ? Math.min(getTimerExpiry(), mask.clearedThrough() + 1)
+                : expiry;
+        storeItem(
+                PartitionHeader.createTimerKey(rootKey),
+                timerExpiry == Versioned.NO_EXPIRY ? null : EMPTY,
+                timerExpiry);
+    }
+
+    private long getTimerExpiry() {
+        Versioned timer = findState(PartitionHeader.createTimerKey(rootKey));
+        return timer == null ? Versioned.NO_EXPIRY : timer.expiry();
     }
 
     /** Deletes all fields without a tombstone for each. */
@@ -230,7 +250,7 @@ final class PartitionBuffer {
         }
     }
 
-    /** A new timer postpones their removal, so a partition that expires and returns all the time would only grow. */
+    /** Below feature level 6 a new timer postpones their removal, so a partition that expires and returns all the time would only grow. */
     private void listMaskedKeys() {
         if (!hasListedMaskedKeys) {
             hasListedMaskedKeys = true;

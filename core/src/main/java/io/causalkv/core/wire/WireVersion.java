@@ -34,8 +34,7 @@ public enum WireVersion {
      */
     public ErrorCode toKnownCode(ErrorCode code) {
         return switch (code) {
-            case DEADLINE_PASSED, WRITE_CONFLICT, TRANSACTION_REQUIRED ->
-                number >= V4.number ? code : ErrorCode.VERSION_EXPIRED;
+            case DEADLINE_PASSED, WRITE_CONFLICT -> number >= V4.number ? code : ErrorCode.VERSION_EXPIRED;
             default -> code;
         };
     }

@@ -151,8 +151,7 @@ class WireVersionTest {
 
     @Test
     void sendsOnlyTheErrorNumbersOfVersion3ToItsClients() {
-        for (ErrorCode code :
-                List.of(ErrorCode.DEADLINE_PASSED, ErrorCode.WRITE_CONFLICT, ErrorCode.TRANSACTION_REQUIRED)) {
+        for (ErrorCode code : List.of(ErrorCode.DEADLINE_PASSED, ErrorCode.WRITE_CONFLICT)) {
             var failure = new Reply.Failure(1, code, "");
 
             assertThat(encodeFields(failure, WireVersion.V3).readByte()).isEqualTo((byte) 9);

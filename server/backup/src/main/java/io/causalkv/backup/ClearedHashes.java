@@ -1,51 +1,112 @@
 package io.causalkv.backup;
 
+import io.causalkv.backup.file.Item;
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.PartitionMask;
+import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves the expired fields of hashes out of an export or a restore, because an import gives them new versions, which no header
- * clears. A header follows its fields, so finding one with an effect requires a second pass. That pass is thread-safe.
+ * Applies each hash's {@link PartitionMask} to an export or a restore, because an import gives the fields new versions, which
+ * it does not mask. The header and the partition tombstone follow the fields, so finding a mask with an effect requires a
+ * second pass. That pass is thread-safe.
  */
 final class ClearedHashes {
     private final long cutPosition;
-    private final Map<Key, PartitionHeader> headersByKey = new HashMap<>();
+
+    /** Only the masks that change an item. */
+    private final Map<Key, PartitionMask> masksByPartition = new HashMap<>();
+
     private boolean isSecondPass;
+
+    // What the first pass has seen of the current partition.
+    private @Nullable Key partition;
+    private @Nullable Versioned header;
+    private @Nullable Version minFieldVersion;
+    private @Nullable Version earliestFieldVersion;
+    private PartitionMask mask = PartitionMask.NONE;
 
     ClearedHashes(long cutPosition) {
         this.cutPosition = cutPosition;
     }
 
-    /** Returns the value to export for {@code key}, or null if there is none. */
-    byte @Nullable [] findExportedValue(Key key, Versioned item) {
-        return item.isLive(cutPosition) ? findRestoredValue(key, item) : null;
+    /** Returns the item to export for {@code item}, or null if there is none. */
+    @Nullable
+    Item findExportedItem(Item item) {
+        Item restored = findRestoredItem(item);
+        return restored != null && restored.isLive(cutPosition) ? restored : null;
     }
 
-    /** As {@link #findExportedValue}, but keeps a value that has expired by itself. */
-    byte @Nullable [] findRestoredValue(Key key, Versioned item) {
-        if (PartitionHeader.isHeaderKey(key)) {
-            PartitionHeader stored = PartitionHeader.decodeHeader(item.version(), item.value());
-            PartitionHeader header = stored.expiry() <= cutPosition ? stored.applyExpiry() : stored;
-            if (header.clearedThrough() > 0 && !isSecondPass) {
-                headersByKey.put(key, header);
-            }
-            return PartitionHeader.encodeHeader(0, header.expiry());
+    /**
+     * As {@link #findExportedItem}, but keeps a value that has expired by itself. The first pass must get the items of each
+     * partition in key order, including its partition tombstone.
+     */
+    @Nullable
+    Item findRestoredItem(Item item) {
+        Key key = item.key();
+        if (!isSecondPass && key.getSortKeyOffset() < key.getEncoded().length) {
+            observeItem(key, item);
         }
-        boolean isCleared = isSecondPass
-                && PartitionHeader.fitsPartition(key)
-                && headersByKey
-                        .getOrDefault(PartitionHeader.createHeaderKey(key), PartitionHeader.NONE)
-                        .clearsItem(key, item.version());
-        return isCleared ? null : item.value();
+        PartitionMask known = masksByPartition.isEmpty() ? null : masksByPartition.get(key.toPartition());
+        if (item.value() == null || (known != null && known.masksItem(key, item.version()))) {
+            return null;
+        }
+        if (PartitionHeader.isHeaderKey(key)) {
+            PartitionMask applied = known != null ? known : PartitionMask.computeMask(item, null, cutPosition);
+            byte[] value = PartitionHeader.encodeHeader(0, applied.pendingExpiry());
+            return value == null ? null : new Item(key, item.version(), value, item.expiry());
+        }
+        if (known != null && PartitionHeader.isTimerKey(key)) {
+            return known.hasPendingExpiry() ? new Item(key, item.version(), item.value(), known.pendingExpiry()) : null;
+        }
+        return item;
     }
 
     /** Returns false if the pass that has just ended is final. */
     boolean beginSecondPass() {
-        isSecondPass = !isSecondPass && !headersByKey.isEmpty();
-        return isSecondPass;
+        boolean needsSecondPass = !isSecondPass && !masksByPartition.isEmpty();
+        isSecondPass = true;
+        return needsSecondPass;
+    }
+
+    private void observeItem(Key key, Versioned item) {
+        if (partition == null || !partition.isInSamePartition(key)) {
+            partition = key.toPartition();
+            header = null;
+            minFieldVersion = null;
+            earliestFieldVersion = null;
+            mask = PartitionMask.NONE;
+        }
+        Version version = item.version();
+        boolean changesExpiry = false;
+        if (PartitionHeader.isHeaderKey(key)) {
+            header = item;
+            mask = PartitionMask.computeMask(item, null, cutPosition);
+        } else if (PartitionHeader.isTimerKey(key)) {
+            // A timer stays due until its sweep, also beside a new expiry.
+            changesExpiry = item.expiry() != mask.pendingExpiry();
+        } else if (PartitionHeader.isTombstoneKey(key)) {
+            mask = PartitionMask.computeMask(header, item, cutPosition);
+            changesExpiry = header != null
+                    && PartitionMask.dependsOnTombstone(PartitionHeader.createHeaderKey(key), header, version);
+        } else if (item.value() != null && PartitionHeader.isFieldKey(key)) {
+            minFieldVersion =
+                    minFieldVersion == null || minFieldVersion.isNewerThan(version) ? version : minFieldVersion;
+            earliestFieldVersion =
+                    earliestFieldVersion == null || earliestFieldVersion.getWriteTime() > version.getWriteTime()
+                            ? version
+                            : earliestFieldVersion;
+        }
+        if (changesExpiry || isMasked(minFieldVersion) || isMasked(earliestFieldVersion)) {
+            masksByPartition.put(partition, mask);
+        }
+    }
+
+    private boolean isMasked(@Nullable Version fieldVersion) {
+        return fieldVersion != null && mask.masksField(fieldVersion);
     }
 }

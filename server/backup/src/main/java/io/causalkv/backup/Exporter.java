@@ -1,6 +1,7 @@
 package io.causalkv.backup;
 
 import io.causalkv.backup.file.BackupDirectory;
+import io.causalkv.backup.file.Item;
 import io.causalkv.backup.file.Manifest;
 import io.causalkv.backup.file.PrivateFiles;
 import io.causalkv.storage.io.Disk;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -57,14 +59,16 @@ public final class Exporter {
             try (JsonGenerator generator = JsonLines.createGenerator(PrivateFiles.createFile(temporaryFile))) {
                 backup.readItems(manifest, item -> {
                     String keyspace = item.key().getKeyspace();
-                    knownKeyspaces.add(keyspace);
-                    byte[] value =
-                            keyspaceFilter.test(keyspace) ? clearedHashes.findExportedValue(item.key(), item) : null;
-                    if (value != null) {
-                        JsonLines.writeLine(generator, item.key(), value, item.expiry());
+                    Item exported = keyspaceFilter.test(keyspace) ? clearedHashes.findExportedItem(item) : null;
+                    if (exported != null) {
+                        JsonLines.writeLine(
+                                generator, item.key(), Objects.requireNonNull(exported.value()), exported.expiry());
                         exportedCount.incrementAndGet();
                     }
-                    progress.reportProgress("Exporting", readCount.incrementAndGet(), manifest.itemCount());
+                    if (item.value() != null) {
+                        knownKeyspaces.add(keyspace);
+                        progress.reportProgress("Exporting", readCount.incrementAndGet(), manifest.itemCount());
+                    }
                 });
             }
         } while (clearedHashes.beginSecondPass());

@@ -3,6 +3,7 @@ package io.causalkv.backup;
 import io.causalkv.backup.load.BlockSource;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import java.io.Closeable;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -84,7 +86,9 @@ final class JsonLinesFile implements Closeable {
         }
         var items = new ArrayList<VersionedValue>();
         try {
-            JsonLines.parseLines(readBytes(start, findBoundary(nominalEnd)), (key, value, expiry) -> {
+            JsonLines.parseLines(readBytes(start, findBoundary(nominalEnd)), (key, parsedValue, expiry) -> {
+                byte[] value =
+                        PartitionHeader.isHeaderKey(key) ? extendPassedExpiry(parsedValue, baseTimestamp) : parsedValue;
                 var item = new VersionedValue(
                         key, createVersion(baseTimestamp, start + items.size(), key, value, expiry), value, expiry);
                 itemCheck.accept(item);
@@ -95,6 +99,16 @@ final class JsonLinesFile implements Closeable {
             throw new IllegalArgumentException(path + ":" + lineNumber + ": " + e.getMessage(), e);
         }
         return items;
+    }
+
+    /** Makes a header that has expired mask all fields of the import, whose timestamps in another part may exceed its own. */
+    private static byte[] extendPassedExpiry(byte[] headerValue, long baseTimestamp) {
+        long maxTimestamp = baseTimestamp + TIMESTAMP_COUNT;
+        long expiry = PartitionHeader.decodeHeader(new Version(baseTimestamp, 0), headerValue)
+                .expiry();
+        return expiry <= maxTimestamp
+                ? Objects.requireNonNull(PartitionHeader.encodeHeader(maxTimestamp, expiry))
+                : headerValue;
     }
 
     /**

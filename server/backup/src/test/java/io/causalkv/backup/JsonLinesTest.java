@@ -7,6 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.causalkv.backup.load.BlockSource;
 import io.causalkv.client.model.VersionedValue;
+import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.PartitionMask;
+import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -19,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.core.JsonGenerator;
 
 class JsonLinesTest {
     private static final String VALID_LINE = "{\"key\":\"k/1\",\"value\":\"one\"}";
@@ -99,6 +107,25 @@ class JsonLinesTest {
         return readItems(text).stream()
                 .map(item -> item.key() + "=" + new String(item.value(), UTF_8))
                 .toList();
+    }
+
+    @Test
+    void expiredHeaderMasksTheFieldsOfEveryPart() throws IOException {
+        Key field = Key.of("carts", null, "alice", "bicycle");
+        var output = new ByteArrayOutputStream();
+        try (JsonGenerator generator = JsonLines.createGenerator(output)) {
+            JsonLines.writeLine(
+                    generator,
+                    PartitionHeader.createHeaderKey(field),
+                    PartitionHeader.encodeHeader(0, 1),
+                    Versioned.NO_EXPIRY);
+        }
+        VersionedValue header = readItems(output.toByteArray()).getFirst();
+
+        PartitionMask mask = PartitionMask.computeMask(
+                new WriteItem(header.key(), header.version(), header.value(), header.expiry()), null, 1);
+        assertThat(mask.masksItem(field, new Version(JsonLinesFile.TIMESTAMP_COUNT, Long.MAX_VALUE)))
+                .isTrue();
     }
 
     private List<VersionedValue> readItems(String text) throws IOException {

@@ -26,6 +26,7 @@ import io.causalkv.protocol.retention.PurgeHolds;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.transaction.TransactionRouter;
 import io.causalkv.protocol.transaction.TransactionService;
+import io.causalkv.protocol.write.HashExpiryCheck;
 import io.causalkv.protocol.write.PartitionTombstones;
 import io.causalkv.protocol.write.PendingImports;
 import io.causalkv.protocol.write.WriteService;
@@ -51,6 +52,7 @@ final class RequestDispatcher {
     private final PendingImports pendingImports;
     private final TransactionService transactions;
     private final TransactionRouter transactionRouter;
+    private final HashExpiryCheck hashExpiryCheck;
     private boolean shuttingDown;
 
     RequestDispatcher(
@@ -81,12 +83,15 @@ final class RequestDispatcher {
         pendingImports = new PendingImports(node, partitionTombstones::isQuorumUnreachable);
         transactions = new TransactionService(node, consensus, readAdmission, writes, compactor);
         transactionRouter = new TransactionRouter(transactions, peers, this::serveRequest);
+        hashExpiryCheck = new HashExpiryCheck(node, parked, this::handleRequest, this::serveRequest);
         consensus.setHandler(transactions);
     }
 
     void handleRequest(Request request, Consumer<Reply> onReply) {
         if (request instanceof Request.Transact transact) {
             transactionRouter.handleRequest(transact, onReply);
+        } else if (request instanceof Request.Write write) {
+            hashExpiryCheck.handleWrite(write, onReply);
         } else {
             serveRequest(request, onReply);
         }

@@ -83,7 +83,7 @@ final class CommandTable {
         addSetex(ExpiryForm.EX, "SETEX");
         addSetex(ExpiryForm.PX, "PSETEX");
         addCommand("MSET", -3, Keys.PAIRS, new Command.Write(WriteCommands::runMset), WritePlans::planMset);
-        addCommand("DEL UNLINK", -2, Keys.ALL, new Command.Write(KeyDeletion::runDel), WritePlans::planDel);
+        addCommand("DEL UNLINK", -2, Keys.ALL, new Command.Write(AtomicDeletion::runDel), WritePlans::planDel);
         addCommand("HSET", -4, Keys.FIRST, new Command.Write(WriteCommands::runHset), WritePlans::planHset);
         addCommand("HMSET", -4, Keys.FIRST, new Command.Write(WriteCommands::runHmset), WritePlans::planHmset);
         addCommand("HDEL", -3, Keys.FIRST, new Command.Write(WriteCommands::runHdel), WritePlans::planHdel);

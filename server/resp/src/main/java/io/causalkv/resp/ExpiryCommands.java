@@ -79,11 +79,12 @@ final class ExpiryCommands {
     }
 
     /**
-     * Runs {@code deletion}, which deletes fields of the hash of {@code key} and then runs its argument. If no field is
-     * left, the hash loses its expiry before {@code continuation} runs. That needs a transaction, whose failure is ignored.
+     * Runs {@code deletion}, which deletes fields of the hash of {@code key} and then runs its argument. At feature level 5,
+     * a hash that has no field left loses its expiry before {@code continuation} runs. That needs a transaction, whose failure is
+     * ignored. From level 6, the origin of the next put ends the expiry.
      */
     static void deleteFields(Execution execution, Key key, Consumer<Runnable> deletion, Runnable continuation) {
-        if (!FieldReader.mayHaveHeader(execution, key) || execution.findBlock() != null) {
+        if (!FieldReader.mustApplyHeader(execution, key) || execution.findBlock() != null) {
             deletion.accept(continuation);
             return;
         }

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
- * Counts the fields that exist before an HSET or HDEL, as its session sees them. The read adds nothing to the session, and never
- * fails the write: without an answer, HSET counts a field as new and HDEL as deleted.
+ * Counts the fields that exist before an HSET or HDEL, as its session sees them. The write does not depend on the read, which never
+ * fails it: without an answer, HSET counts a field as new and HDEL as deleted.
  */
 final class FieldCounter {
     private static final long TIMEOUT_MILLIS = 1000;

@@ -5,6 +5,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.wire.Fields;
 import java.util.ArrayList;
@@ -32,6 +33,11 @@ final class MultiBlock {
     private final List<Call> calls = new ArrayList<>();
     private final List<RespValue> replies = new ArrayList<>();
     private final Map<Key, Mutation> mutationsByKey = new LinkedHashMap<>();
+
+    /** The fields that a DEL has found. Its partition tombstone deletes them, so they join the batch only if it has room. */
+    private List<Key> maskedFieldKeys = List.of();
+
+    private boolean hasPartitionTombstone;
     private byte @Nullable [] redisKey;
     private @Nullable Watch watch;
     private long memoryBytes;
@@ -126,11 +132,22 @@ final class MultiBlock {
             if (conditions == null) {
                 onReply.accept(RespValue.Aggregate.NULL_ARRAY);
             } else if (conditions.isEmpty() && calls.stream().allMatch(call -> isPlainWrite(execution, call))) {
-                runPlainWrites(execution, onReply);
+                RefillCheck.checkCalls(planning, calls, needsTransaction -> {
+                    if (needsTransaction) {
+                        runTransaction(execution, planning, conditions, onReply);
+                    } else {
+                        runPlainWrites(execution, onReply);
+                    }
+                });
             } else {
-                planning.queryTime(true, time -> createPlan(time).runPlan(execution, conditions, onReply));
+                runTransaction(execution, planning, conditions, onReply);
             }
         });
+    }
+
+    private void runTransaction(
+            Execution execution, Execution planning, List<Condition> conditions, Consumer<RespValue> onReply) {
+        planning.queryTime(true, time -> createPlan(time).runPlan(execution, conditions, onReply));
     }
 
     private void runPlainWrites(Execution execution, Consumer<RespValue> onReply) {
@@ -138,7 +155,7 @@ final class MultiBlock {
             onReply.accept(RespValue.ofArray(List.of()));
         } else if (replies.size() == calls.size()) {
             MutationWriter.applyAtomically(
-                    execution, List.copyOf(mutationsByKey.values()), () -> onReply.accept(RespValue.ofArray(replies)));
+                    execution, listMutations(), () -> onReply.accept(RespValue.ofArray(replies)));
         } else {
             Call call = calls.get(replies.size());
             Execution part = execution.createPart(this, reply -> {
@@ -153,6 +170,18 @@ final class MultiBlock {
         }
     }
 
+    private List<Mutation> listMutations() {
+        var mutations = new ArrayList<>(mutationsByKey.values());
+        long byteCount = Mutation.countBytes(mutations);
+        for (Key key : maskedFieldKeys) {
+            byteCount += Limits.computeBatchItemBytes(key, null);
+            if (!mutationsByKey.containsKey(key) && Limits.fitsBatch(mutations.size() + 1, byteCount)) {
+                mutations.add(new Mutation(key, null));
+            }
+        }
+        return mutations;
+    }
+
     /** Adds the writes of one command, which replace earlier ones to the same items. */
     void addMutations(List<Mutation> mutations) {
         mutations.forEach(mutation -> mutationsByKey.put(mutation.key(), mutation));
@@ -165,10 +194,25 @@ final class MultiBlock {
     /** Returns the last write to {@code key} of the earlier commands, or null. */
     @Nullable
     Mutation findMutation(Key key) {
-        return mutationsByKey.get(key);
+        return mutationsByKey.getOrDefault(key, hasPartitionTombstone ? new Mutation(key, null) : null);
     }
 
-    /** Applies a DEL to the writes of the earlier commands, which its scan cannot see. */
+    /** Returns whether the key exists after the earlier commands, if it had the items {@code storedKeys} before them. */
+    boolean hasItem(List<Key> storedKeys) {
+        return mutationsByKey.values().stream().anyMatch(mutation -> mutation.value() != null)
+                || storedKeys.stream().anyMatch(key -> findMutation(key) == null);
+    }
+
+    /** Replaces the writes of the earlier commands by a partition tombstone. The later ones share its version, and so survive it. */
+    void deletePartition(Key stringKey, List<Key> storedFieldKeys) {
+        mutationsByKey.clear();
+        addMutations(List.of(
+                new Mutation(stringKey, null), new Mutation(PartitionHeader.createTombstoneKey(stringKey), null)));
+        maskedFieldKeys = storedFieldKeys;
+        hasPartitionTombstone = true;
+    }
+
+    /** Applies a {@link KeyDeletion} to the writes of the earlier commands, which its scan cannot see. */
     void deleteBufferedItems() {
         mutationsByKey.replaceAll((key, _) -> new Mutation(key, null));
     }

@@ -35,7 +35,7 @@ final class ScanCommands {
     }
 
     /** Returns the whole partition of each argument after the command's name. */
-    static List<KeyRange> listPartitions(List<byte[]> arguments) {
+    private static List<KeyRange> listPartitions(List<byte[]> arguments) {
         return ReadCommands.listStringKeys(arguments).stream()
                 .map(key -> new KeyRange(key, null))
                 .toList();

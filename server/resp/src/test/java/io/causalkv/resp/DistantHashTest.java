@@ -111,6 +111,24 @@ class DistantHashTest {
         }
     }
 
+    /** The distant site delays the frontier, below which alone the site's session reads. */
+    @Test
+    void countOfHdelIsARead() throws Exception {
+        try (var cluster = LocalCluster.startTemporary(TestClusters.createOptions());
+                var producer = new RawClient(TestClusters.getPort(cluster, "a"));
+                var worker = new RawClient(TestClusters.getPort(cluster, "a"))) {
+            TestClusters.runUntilSuccess(TestClusters.getPort(cluster, "a"), "SET first 1");
+            for (String key :
+                    TestClusters.listKeysWithoutReplicaAt(cluster.getMap(), "c").subList(0, 5)) {
+                producer.runLine("SESSION RUN  6 HSET " + key + " pending 1 payload order");
+                Thread.sleep(30);
+
+                assertThat(worker.runPipeline(List.of("HDEL " + key + " pending", "HGET " + key + " payload")))
+                        .isNotEqualTo(List.of(":1", "nil"));
+            }
+        }
+    }
+
     private static void setField(RawClient client, String key, String field, String value) throws Exception {
         TestClusters.waitUntil(
                 () -> client.runCommand("HSET", key, field, value).startsWith(":"));

@@ -3,10 +3,16 @@ package io.causalkv.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Limits;
+import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The expiry of a whole hash, against node processes. */
 @Tag("process")
@@ -44,6 +50,55 @@ class HashExpiryTest {
                             "HKEYS cart")))
                     .containsExactly(
                             ":1", ":-1", "[new, 3]", ":1", ":1", "[count, new]", ":1", "[count, new]", ":1", "[]");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "HDEL # old;HSET # new 1, -1",
+        "MULTI;HDEL # old;HSET # new 1;EXEC, -1",
+        "MULTI;HDEL # old;HSET # old 1;EXEC, -1",
+        "MULTI;HDEL # old;HSETNX # new 1;EXEC, -1",
+        "MULTI;EXPIRE # 1000;HDEL # old;EXEC;HSET # new 1, -1",
+        "MULTI;DEL #;HSET # new 1;EXEC, -1",
+        "DEL #;HINCRBY # new 1, -1",
+        "MULTI;HSET # new 1;HDEL # old;EXEC, 4000000000",
+        "HSET # other 1;MULTI;HDEL # old;HSET # new 1;EXEC, 4000000000"
+    })
+    void expiryEndsWithTheLastField(String commands, long expectedExpiry) throws Exception {
+        assertThat(runCommands("HSET # old 1;EXPIREAT # 4000000000;" + commands + ";EXPIRETIME #"))
+                .isEqualTo(":" + expectedExpiry);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "MULTI;SET # 1;DEL #;EXEC | [+OK, :1]",
+                "MULTI;HSET # a 1;DEL #;EXEC | [:1, :1]",
+                "HSET # a 1;MULTI;DEL #;DEL #;EXEC | [:1, :0]",
+                "HSET # a 1;MULTI;HDEL # a;DEL #;EXEC | [:1, :0]",
+                "HSET # a 1 b 1;MULTI;HDEL # a;DEL #;HSET # b 2;EXEC | [:1, :1, :1]"
+            })
+    void countsOfABatchFollowItsEarlierCommands(String commands, String expectedReply) throws Exception {
+        assertThat(runCommands(commands)).isEqualTo(expectedReply);
+    }
+
+    @Test
+    void batchDeletesAHashOfAnySize() throws Exception {
+        String fields = IntStream.range(0, 3000).mapToObj(index -> index + " 1").collect(Collectors.joining(" "));
+
+        assertThat(runCommands("HSET # " + fields + ";MULTI;DEL #;HSET # 2999 2;EXEC;HGETALL #"))
+                .isEqualTo("[2999, 2]");
+    }
+
+    /** Runs {@code commands}, in which {@code #} stands for a new key, and returns the last reply. */
+    private static String runCommands(String commands) throws IOException {
+        try (var client = new RawClient(CLUSTER.getPort("a"))) {
+            List<String> replies = client.runPipeline(
+                    List.of(commands.replace("#", UUID.randomUUID().toString()).split(";")));
+            assertThat(replies).noneMatch(reply -> reply.startsWith("-"));
+            return replies.getLast();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.causalkv.cluster;
 
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.topology.Topology;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.function.UnaryOperator;
 public final class ClusterOptions {
     final Topology topology;
     int nodesPerSite = 1;
+    int featureLevel = FeatureLevels.SUPPORTED.max();
     int basePort;
     boolean wanDelay = true;
     boolean detached;
@@ -26,6 +28,12 @@ public final class ClusterOptions {
 
     public ClusterOptions setNodesPerSite(int value) {
         nodesPerSite = value;
+        return this;
+    }
+
+    /** The default is the highest. A lower level stands for a cluster that has yet to run {@code topology upgrade}. */
+    public ClusterOptions setFeatureLevel(int value) {
+        featureLevel = value;
         return this;
     }
 

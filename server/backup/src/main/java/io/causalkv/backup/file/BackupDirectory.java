@@ -1,5 +1,6 @@
 package io.causalkv.backup.file;
 
+import io.causalkv.core.PartitionHeader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -40,7 +41,10 @@ public record BackupDirectory(Path path) {
         return ManifestFile.readManifest(path);
     }
 
-    /** Passes all items but the tombstones to {@code consumer}, and checks each part against the manifest before its first item. */
+    /**
+     * Passes all values and partition tombstones to {@code consumer}, in key order within each part. It checks each part against
+     * the manifest before its first item.
+     */
     public void readItems(Manifest manifest, ItemConsumer consumer) throws IOException {
         for (Manifest.Part part : manifest.parts()) {
             Path file = getPartFile(part);
@@ -53,6 +57,9 @@ public record BackupDirectory(Path path) {
             try (var reader = new ItemFileReader(file)) {
                 for (Item item = reader.readItem(); item != null; item = reader.readItem()) {
                     if (item.value() == null) {
+                        if (PartitionHeader.isTombstoneKey(item.key())) {
+                            consumer.acceptItem(item);
+                        }
                         continue;
                     }
                     consumer.acceptItem(item);

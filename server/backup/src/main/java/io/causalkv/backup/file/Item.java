@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A version of a key.
  *
- * @param value null for a tombstone, which a finished backup does not contain
+ * @param value null for a tombstone
  */
 public record Item(Key key, Version version, byte @Nullable [] value, long expiry) implements Versioned {
     /** By key, and the newest version of a key first. */

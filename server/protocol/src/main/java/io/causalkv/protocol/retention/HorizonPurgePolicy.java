@@ -10,6 +10,7 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.model.GapTable;
 import io.causalkv.protocol.model.Row;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Permits the removal of the tombstones and expired rows that are at or below the limit of their shard, minus the
@@ -22,12 +23,22 @@ record HorizonPurgePolicy(
         FeedRetentions retentions,
         Context frontier,
         GapTable gaps,
-        Map<Integer, Long> limitsByShardId,
+        Map<Integer, ShardLimits> limitsByShardId,
         long maxExpiry)
         implements VersionStore.PurgePolicy {
+    /**
+     * @param settledPosition as {@code purgeLimit}, but no backup lowers it: a sweep writes tombstones, which the backup's hold keeps
+     * @param timerLimit the time up to which timers are due. It advances even while a replica is down
+     * @param hasAllRows false while the replica may lack fields that a partition tombstone masks
+     */
+    record ShardLimits(long purgeLimit, long settledPosition, long timerLimit, boolean hasAllRows) {}
+
     @Override
     public boolean canPurge(Row tombstone) {
-        return tombstone.position() <= findLimit(tombstone.key(), -1)
+        ShardLimits limits = findLimits(tombstone.key());
+        return limits != null
+                && tombstone.position() <= computePurgeLimit(limits, tombstone.key())
+                && (limits.hasAllRows || !PartitionHeader.isTombstoneKey(tombstone.key()))
                 && tombstone.residualDots().stream()
                         .allMatch(dot -> frontier.coversByLimit(dot) && !gaps.containsDot(dot));
     }
@@ -40,16 +51,34 @@ record HorizonPurgePolicy(
     /** A shard that has left this node sets no limit, so that the store drops its index entries. */
     @Override
     public long getMaxExpiry(Key key) {
-        return Math.min(maxExpiry, findLimit(key, maxExpiry));
+        ShardLimits limits = findLimits(key);
+        if (limits == null) {
+            return maxExpiry;
+        }
+        return Math.min(
+                maxExpiry,
+                PartitionHeader.isTimerKey(key) || PartitionHeader.isTombstoneKey(key)
+                        ? limits.timerLimit
+                        : computePurgeLimit(limits, key));
     }
 
-    private long findLimit(Key key, long defaultLimit) {
+    @Override
+    public VersionStore.DueTimer createDueTimer(Key reservedKey) {
+        ShardLimits limits = findLimits(reservedKey);
+        return new VersionStore.DueTimer(
+                reservedKey.toPartition(), getMaxExpiry(reservedKey), limits == null ? 0 : limits.settledPosition);
+    }
+
+    private @Nullable ShardLimits findLimits(Key key) {
         Shard shard = map.findShard(key.getLocator());
-        Long limit = shard == null ? null : limitsByShardId.get(shard.id());
-        // A feed has no reserved rows, and an expired timer must start the deletion of its hash on time.
+        return shard == null ? null : limitsByShardId.get(shard.id());
+    }
+
+    /** A feed has no reserved rows. */
+    private long computePurgeLimit(ShardLimits limits, Key key) {
         long retainedMicros = PartitionHeader.isReservedKey(key)
                 ? 0
                 : retentions.getRetention(key).getMicros();
-        return limit == null ? defaultLimit : limit - retainedMicros;
+        return limits.purgeLimit - retainedMicros;
     }
 }

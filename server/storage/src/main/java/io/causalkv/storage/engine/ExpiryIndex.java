@@ -1,6 +1,7 @@
 package io.causalkv.storage.engine;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Versioned;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -8,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.rocksdb.RocksDBException;
 
@@ -18,6 +20,8 @@ import org.rocksdb.RocksDBException;
  * <p>A flush adds an entry without a read, so the entry of an overwritten row stays until it is due. A distant expiry is
  * therefore first indexed at a time that is rounded down by up to half of its distance: a key that is rewritten with the
  * same time to live then has at most five entries. The purger moves the last one to the expiry itself.
+ *
+ * <p>A partition tombstone is indexed at its position, so that the fields which it masks are swept long before it is purged.
  */
 final class ExpiryIndex {
     private static final int KEY_OFFSET = 1 + Long.BYTES;
@@ -37,7 +41,7 @@ final class ExpiryIndex {
         var rowIndexesByTime = new TreeMap<Long, IntStream.Builder>();
         for (int index = 0; index < rows.size(); index++) {
             MemorySegment payload = rows.get(index).payload();
-            long expiry = RowCodec.readExpiry(payload, 0);
+            long expiry = findExpiry(payload, rows.get(index)::copyKey);
             if (expiry != Versioned.NO_EXPIRY) {
                 rowIndexesByTime
                         .computeIfAbsent(
@@ -53,6 +57,13 @@ final class ExpiryIndex {
             }
         }
         return entryCount;
+    }
+
+    /** Returns the expiry under which a row is indexed, or {@link Versioned#NO_EXPIRY} if it has no entry. */
+    static long findExpiry(MemorySegment payload, Supplier<byte[]> encodedKey) {
+        return RowCodec.isTombstone(payload) && PartitionHeader.isTombstoneKey(Key.fromEncoded(encodedKey.get()))
+                ? RowCodec.readPosition(payload, 0)
+                : RowCodec.readExpiry(payload, 0);
     }
 
     static void addEntry(TableWriter table, byte[] entry) throws RocksDBException {

@@ -5,6 +5,7 @@ import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Versioned;
 import io.causalkv.protocol.host.VersionStore.DueTimer;
 import io.causalkv.protocol.host.VersionStore.PurgePolicy;
+import io.causalkv.protocol.model.Row;
 import io.causalkv.storage.table.BatchReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,8 +17,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -35,29 +34,26 @@ final class ExpiryPurger {
     /** Bounds the time of a batch that skips the entries of shards with a replica down. */
     private static final int MAX_VISITED_COUNT = 250_000;
 
-    private static final int MAX_DUE_TIMER_COUNT = 32_768;
+    private static final long MIN_SWEEP_INTERVAL_MICROS = 60_000_000;
+    private static final long MAX_SWEEP_INTERVAL_MICROS = 600_000_000;
 
     /** The removals of one batch. */
     record Result(int rowCount, long byteCount) {}
 
+    private final PartitionSweeps sweeps;
     private byte[] resumeKey = ExpiryIndex.getSeekKey(0);
     private boolean atEnd;
-
-    /** A timer stays stored until its hash has been deleted, so one that does not fit is found again. */
-    private final BlockingQueue<DueTimer> dueTimers = new LinkedBlockingQueue<>(MAX_DUE_TIMER_COUNT);
 
     /** The entries to examine even if other work waits, so that purging keeps up with writes. */
     private long requiredCount;
 
+    ExpiryPurger(PartitionSweeps sweeps) {
+        this.sweeps = sweeps;
+    }
+
     /** Counts new entries, of which each is examined up to twice. */
     void addEntryCount(int entryCount) {
         requiredCount += 2L * entryCount;
-    }
-
-    /** Thread-safe. */
-    @Nullable
-    DueTimer pollDueTimer() {
-        return dueTimers.poll();
     }
 
     /** Returns whether another batch should follow the last one at once. */
@@ -124,7 +120,7 @@ final class ExpiryPurger {
 
         void examineEntries(Database database, List<byte[]> entries) throws IOException {
             var summariesByKey = new HashMap<Key, Summary>();
-            database.readRows(
+            Map<Key, Row> partitionTombstonesByKey = database.readRows(
                     entries.stream().map(ExpiryIndex::readKey).distinct().toList(), row -> {
                         if (row.expiry() != Versioned.NO_EXPIRY) {
                             summariesByKey.put(
@@ -135,31 +131,57 @@ final class ExpiryPurger {
                                             row.position(),
                                             row.getByteCount()));
                         }
-                        return false;
+                        return PartitionHeader.isTombstoneKey(row.key());
                     });
             for (byte[] entry : entries) {
                 Key key = ExpiryIndex.readKey(entry);
-                examineEntry(entry, key, summariesByKey.get(key));
+                Row partitionTombstone = partitionTombstonesByKey.get(key);
+                if (partitionTombstone == null) {
+                    examineEntry(entry, key, summariesByKey.get(key));
+                } else {
+                    examinePartitionTombstone(database, entry, partitionTombstone);
+                }
+            }
+        }
+
+        /** The entry of a replaced tombstone starts one sweep too, or a hash that is deleted all the time would only grow. */
+        private void examinePartitionTombstone(Database database, byte[] entry, Row tombstone) throws IOException {
+            if (!sweeps.tryRequestSweep(database, policy, tombstone.key(), tombstone.version())
+                    || ExpiryIndex.readTime(entry) != ExpiryIndex.computeFinalTime(tombstone.position())) {
+                presenceByEntry.put(entry, false);
             }
         }
 
         private void examineEntry(byte[] entry, Key key, @Nullable Summary row) {
-            if (row != null && row.removable && !PartitionHeader.isTimerKey(key)) {
+            if (row != null && row.removable) {
                 removedBytes += removedKeys.add(key) ? row.byteCount : 0;
             } else if (row != null) {
                 long timeMicros = ExpiryIndex.readTime(entry);
                 long finalMicros = ExpiryIndex.computeFinalTime(row.expiry);
+                if (PartitionHeader.isTimerKey(key) && timeMicros >= finalMicros) {
+                    examineDueTimer(entry, key, row.expiry);
+                    return;
+                }
                 if (timeMicros == finalMicros) {
-                    if (row.removable) {
-                        dueTimers.offer(new DueTimer(key, row.expiry));
-                    }
-                    return; // It is a timer, or the policy does not cover the row's position or dependencies yet.
+                    return; // The policy does not cover the row's position or dependencies yet.
                 }
                 if (timeMicros == ExpiryIndex.computeInitialTime(row.expiry, row.position)) {
                     presenceByEntry.put(ExpiryIndex.encodeEntry(finalMicros, key.getEncoded()), true);
                 }
             }
             presenceByEntry.put(entry, false);
+        }
+
+        /** A sweep cannot delete the timer before all replicas have settled its expiry, so it is repeated at growing intervals. */
+        private void examineDueTimer(byte[] entry, Key key, long expiry) {
+            DueTimer timer = policy.createDueTimer(key);
+            if (sweeps.tryAddTimer(timer) && timer.settledPosition() < expiry) {
+                long delayMicros =
+                        Math.clamp(timer.dueMicros() - expiry, MIN_SWEEP_INTERVAL_MICROS, MAX_SWEEP_INTERVAL_MICROS);
+                long timeMicros = ExpiryIndex.computeFinalTime(timer.dueMicros() + delayMicros);
+                presenceByEntry.put(entry, false);
+                presenceByEntry.put(ExpiryIndex.encodeEntry(timeMicros, key.getEncoded()), true);
+            }
         }
 
         void writeChanges(TableWriter table) throws RocksDBException {

@@ -90,7 +90,7 @@ public final class VerifiedRangeFile {
             tombstoneCount++;
             addIndexEntry(EngineKeys.Range.TOMBSTONES.addPrefix(key), entry.value());
         }
-        long expiry = RowCodec.readExpiry(header, 0);
+        long expiry = ExpiryIndex.findExpiry(header, () -> key);
         if (expiry != Versioned.NO_EXPIRY) {
             expiryCount++;
             long timeMicros = ExpiryIndex.computeInitialTime(expiry, RowCodec.readPosition(header, 0));

@@ -3,6 +3,7 @@ package io.causalkv.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.protocol.host.VersionStore;
@@ -14,6 +15,7 @@ import io.causalkv.storage.io.StorageConfig;
 import io.causalkv.storage.io.StorageMetric;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -44,6 +46,12 @@ final class ExpiryPurgerTest {
         @Override
         public long getMaxExpiry(Key key) {
             return key.getKeyspace().equals("stalled") ? 0 : horizon;
+        }
+
+        @Override
+        public VersionStore.DueTimer createDueTimer(Key key) {
+            return new VersionStore.DueTimer(
+                    key.toPartition(), horizon, key.getKeyspace().equals("outage") ? 0 : horizon);
         }
 
         @Override
@@ -164,6 +172,68 @@ final class ExpiryPurgerTest {
 
         writeRow(new Version(5, 6), 7, Versioned.NO_EXPIRY);
         assertThat(engine.readRow(KEY).version()).isEqualTo(new Version(5, 6));
+    }
+
+    @Test
+    void keepsPartitionTombstoneUntilItsFieldsAreSwept() throws IOException {
+        Key field = KEY.withSortKey(new byte[] {1});
+        Key tombstoneKey = PartitionHeader.createTombstoneKey(KEY);
+        writeRows(
+                new Row(KEY, new Version(START, 5), new byte[1], START, List.of()),
+                new Row(field, new Version(START, 4), new byte[1], START, List.of()),
+                new Row(KEY.withSortKey(new byte[] {2}), new Version(START, 5), new byte[1], START, List.of()),
+                new Row(tombstoneKey, new Version(START, 5), null, START, List.of()));
+        var policy = new Policy(START + MINUTE, examinedRowCount);
+        var expected = new VersionStore.DueTimer(KEY, START + MINUTE, START + MINUTE);
+
+        purgeRows(START - 1);
+        assertThat(engine.pollDueTimer()).isNull();
+        for (int passCount = 0; passCount < 2; passCount++) {
+            purgeRows(START + MINUTE);
+            assertThat(engine.pollDueTimer()).isEqualTo(expected);
+        }
+        engine.purgeTombstones(policy, () -> false);
+        assertThat(engine.pollDueTimer()).isEqualTo(expected);
+        assertThat(engine.readRow(tombstoneKey)).isNotNull();
+
+        writeRows(new Row(field, new Version(START, 5, START + DAY), null, START + DAY, List.of()));
+        purgeRows(START + MINUTE);
+        engine.purgeTombstones(policy, () -> false);
+        assertThat(engine.pollDueTimer()).isNull();
+        assertThat(engine.readRow(tombstoneKey)).isNull();
+    }
+
+    @Test
+    void sweepsHashThatIsDeletedAgainBeforeItsTombstoneIsDue() throws IOException {
+        Key tombstoneKey = PartitionHeader.createTombstoneKey(KEY);
+        writeRows(
+                new Row(KEY.withSortKey(new byte[] {1}), new Version(START, 4), new byte[1], START, List.of()),
+                new Row(tombstoneKey, new Version(START, 5), null, START, List.of()));
+        writeRows(new Row(tombstoneKey, new Version(START + DAY, 5), null, START + DAY, List.of()));
+
+        purgeRows(START + MINUTE);
+
+        assertThat(engine.pollDueTimer()).isEqualTo(new VersionStore.DueTimer(KEY, START + MINUTE, START + MINUTE));
+    }
+
+    @Test
+    void repeatsSweepOfUnsettledTimerAtGrowingIntervals() throws IOException {
+        Key timerKey = PartitionHeader.createTimerKey(Key.of("outage", "hash"));
+        writeRows(new Row(timerKey, new Version(START, 0), new byte[0], START, List.of(), START + 1));
+
+        var sweepMinutes = new ArrayList<Integer>();
+        for (int minute = 1; minute <= 30; minute++) {
+            purgeRows(START + minute * MINUTE);
+            if (engine.pollDueTimer() != null) {
+                sweepMinutes.add(minute);
+            }
+        }
+
+        assertThat(sweepMinutes).containsExactly(1, 3, 7, 15, 26);
+    }
+
+    private void writeRows(Row... rows) throws IOException {
+        engine.writeRows(EncodedRow.encodeLazily(List.of(rows)), -1, _ -> {});
     }
 
     private void purgeRows(long horizon) throws IOException {

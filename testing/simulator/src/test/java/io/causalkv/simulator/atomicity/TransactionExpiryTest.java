@@ -7,6 +7,7 @@ import static io.causalkv.simulator.support.TransactionCluster.createItemKey;
 import static io.causalkv.simulator.support.TransactionCluster.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
@@ -101,13 +102,15 @@ class TransactionExpiryTest {
     }
 
     @Test
-    void keepsAnIncrementAfterTheExpiryAgainstALatePutFromBeforeIt() {
+    void keepsAnIncrementAfterTheExpiryAgainstLateWritesFromBeforeIt() {
         long expiry = createHash(SECOND);
         Request.Write latePut = cluster.createWrite(FIELD, "100");
+        Request.Write lateDelete = cluster.createWrite(FIELD, null);
         runUntilTime(expiry + SECOND);
         cluster.runTransaction(0, INCREMENT);
 
-        cluster.sendWrite(1, latePut);
+        TransactionCluster.assertRefusal(cluster.sendRequest(1, latePut), ErrorCode.VERSION_EXPIRED);
+        cluster.sendWrite(1, lateDelete);
 
         assertThat(cluster.getLatest(0, FIELD)).isEqualTo("1");
     }

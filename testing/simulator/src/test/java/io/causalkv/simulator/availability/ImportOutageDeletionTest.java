@@ -13,8 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * Known issues: journal/bugs/del_refused_during_import_outage.md. The Redis port refuses DEL while {@link #blocksDeletion} holds.
- * The import has written no field, so with a fix nothing blocks it.
+ * Known issues: journal/bugs/del_refused_during_import_outage.md. Below feature level 6, the Redis port refuses DEL while {@link
+ * #blocksDeletion} holds. The import has written no field, so with a fix nothing blocks it.
  */
 class ImportOutageDeletionTest {
     private static final Key FIELD = ScriptedCluster.PARTITION_KEYS.getFirst();

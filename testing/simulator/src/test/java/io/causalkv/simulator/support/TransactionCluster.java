@@ -53,10 +53,15 @@ public final class TransactionCluster {
     }
 
     public final SimulatedCluster nodes;
-    private final Environment environment = new Environment(1, Trace.NONE);
+    private final Environment environment;
     private final FaultInjector faults;
 
     public TransactionCluster(ClusterMap map, ProtocolConfig config) {
+        this(map, config, 1);
+    }
+
+    public TransactionCluster(ClusterMap map, ProtocolConfig config, long seed) {
+        environment = new Environment(seed, Trace.NONE);
         nodes = new SimulatedCluster(environment, map, config, HostProfile.DEFAULT, new ClusterObserver() {});
         faults = new FaultInjector(nodes);
         runFor(5 * SECOND);

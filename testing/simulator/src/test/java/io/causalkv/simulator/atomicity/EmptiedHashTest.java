@@ -1,0 +1,110 @@
+package io.causalkv.simulator.atomicity;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static io.causalkv.simulator.support.TransactionCluster.assertRefusal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.simulator.scenario.Fault;
+import io.causalkv.simulator.support.HashCluster;
+import io.causalkv.simulator.support.ScriptedCluster;
+import io.causalkv.simulator.support.TransactionCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The origin of a put keeps the expiry of a hash that has ceased to exist from deleting the new field. */
+final class EmptiedHashTest {
+    private HashCluster hash = new HashCluster(ProtocolConfig.DEFAULT);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void putIntoEmptiedHashIsPermanent(int originId) {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "old"), getTime() + 3 * SECOND);
+        context = hash.putFields(originId, hash.deleteField(1, context, "old"), "new");
+        hash.cluster.runFor(5 * SECOND);
+
+        assertThat(hash.readHash(2, context)).containsExactly("new");
+    }
+
+    @Test
+    void putAfterConcurrentDeletesOfLastTwoFieldsIsPermanent() {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "a", "b"), getTime() + 4 * SECOND);
+        hash.deleteField(1, context, "a");
+        hash.deleteField(2, context, "b");
+        hash.cluster.runFor(SECOND);
+        hash.putFields(1, Context.EMPTY, "new");
+        hash.cluster.runFor(5 * SECOND);
+
+        assertThat(hash.readHash(2, Context.EMPTY)).containsExactly("new");
+    }
+
+    @Test
+    void putBesideAnotherFieldKeepsExpiry() {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "a", "b"), getTime() + 3 * SECOND);
+        context = hash.putFields(2, hash.deleteField(1, context, "a"), "new");
+        assertThat(hash.readHash(2, context)).containsExactly("b", "new");
+        hash.cluster.runFor(5 * SECOND);
+
+        assertThat(hash.readHash(2, context)).isEmpty();
+    }
+
+    @Test
+    void deletionThatMissedExpiryEndsIt() {
+        Context context = hash.putFields(1, Context.EMPTY, "old");
+        hash.setExpiry(context, getTime() + 3 * SECOND);
+        context = hash.putFields(1, hash.deleteHash(2, context), "new");
+        hash.cluster.runFor(5 * SECOND);
+
+        assertThat(hash.readHash(2, context)).containsExactly("new");
+    }
+
+    @Test
+    void refusesPutThatExpiryHasMasked() {
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "old"), getTime() + 2 * SECOND);
+        Request.Write delayed = hash.createWrite(Context.EMPTY, List.of("new"), List.of());
+        hash.cluster.runFor(4 * SECOND);
+
+        assertRefusal(hash.cluster.sendRequest(1, delayed), ErrorCode.VERSION_EXPIRED);
+    }
+
+    @Test
+    void refusesPutIfExpiryOfEmptiedHashPassesBeforeItsTransaction() {
+        long expiry = getTime() + 2 * SECOND;
+        Context context = hash.deleteField(1, hash.setExpiry(hash.putFields(1, Context.EMPTY, "old"), expiry), "old");
+        hash.cluster.runFor(expiry - getTime() - 5 * MILLISECOND);
+
+        assertRefusal(
+                hash.cluster.sendRequest(1, hash.createWrite(context, List.of("new"), List.of())),
+                ErrorCode.VERSION_EXPIRED);
+    }
+
+    @Test
+    void refusesPutIntoEmptiedHashWhileTwoOfFourReplicasAreDown() {
+        hash = new HashCluster(new TransactionCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2, 3), List.of(1, 3, 4))), ProtocolConfig.DEFAULT));
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "a", "b"), getTime() + 20 * SECOND);
+        hash.cluster.runFor(SECOND);
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 10 * SECOND, 2, 3);
+        hash.cluster.runFor(4 * SECOND);
+        context = hash.putFields(1, hash.deleteField(1, context, "a"), "b");
+        context = hash.deleteField(1, context, "b");
+
+        Reply reply = hash.cluster.sendRequest(1, hash.createWrite(context, List.of("refused"), List.of()));
+        assertRefusal(reply, ErrorCode.NOT_ENOUGH_REPLICAS);
+        hash.cluster.runFor(11 * SECOND);
+        context = hash.putFields(1, context, "new");
+        hash.cluster.runFor(10 * SECOND);
+        assertThat(hash.readHash(2, context)).containsExactly("new");
+    }
+
+    private long getTime() {
+        return hash.cluster.nodes.getClusterTimeMicros();
+    }
+}

@@ -1,0 +1,114 @@
+package io.causalkv.simulator.convergence;
+
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static io.causalkv.simulator.support.HashCluster.ALL_ITEMS;
+import static io.causalkv.simulator.support.HashCluster.TOMBSTONE_KEY;
+import static io.causalkv.simulator.support.HashCluster.toField;
+import static io.causalkv.simulator.support.TransactionCluster.KEY;
+import static io.causalkv.simulator.support.TransactionCluster.PURGE_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.model.Row;
+import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.simulator.scenario.Fault;
+import io.causalkv.simulator.support.HashCluster;
+import io.causalkv.simulator.support.SimulatedSweeper;
+import io.causalkv.simulator.support.TransactionCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Masked fields get tombstones, and the rows that mask them stay until then. */
+final class HashSweepTest {
+    private static final Key HEADER_KEY = PartitionHeader.createHeaderKey(KEY);
+    private static final Key TIMER_KEY = PartitionHeader.createTimerKey(KEY);
+
+    private final HashCluster hash = new HashCluster(TransactionCluster.SHORT_AGE_CONFIG);
+
+    @Test
+    void keepsPartitionTombstoneUntilItsFieldsAndExpiryAreSwept() {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "a", "b"), getTime() + 1000 * SECOND);
+        hash.putFields(1, hash.deleteHash(1, context), "new");
+        hash.cluster.runFor(PURGE_MICROS);
+        hash.cluster.injectFault(Fault.NodeAction.WIPE, SECOND, 2);
+        hash.cluster.runFor(PURGE_MICROS);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            assertThat(hash.cluster.nodes.getNode(nodeId).findRow(TOMBSTONE_KEY))
+                    .isNotNull();
+            assertThat(hash.readHash(nodeId, Context.EMPTY)).containsExactly("new");
+        }
+
+        SimulatedSweeper.startSweeps(hash.cluster);
+        hash.cluster.runFor(PURGE_MICROS);
+
+        assertStoredKeys(toField("new"));
+    }
+
+    @Test
+    void sweepsExpiredFieldsOfRenewedHash() {
+        String[] names = IntStream.range(0, 1000).mapToObj(Integer::toString).toArray(String[]::new);
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, names), getTime() + SECOND);
+        hash.cluster.runFor(2 * SECOND);
+        long expiry = getTime() + 3 * PURGE_MICROS;
+        context = hash.setExpiry(hash.putFields(1, context, "new"), expiry);
+
+        SimulatedSweeper.startSweeps(hash.cluster);
+        hash.cluster.runFor(2 * PURGE_MICROS);
+
+        assertStoredKeys(toField("new"), HEADER_KEY, TIMER_KEY);
+        assertThat(hash.scanPage(1, context, ALL_ITEMS, 1, Request.ScanMode.FIRST_FIELD)
+                        .items())
+                .extracting(Reply.Item::expiry)
+                .containsExactly(expiry);
+        hash.cluster.runFor(3 * PURGE_MICROS);
+        assertStoredKeys();
+    }
+
+    @Test
+    void backupHoldDelaysNoSweep() {
+        var hold = new LogRecord.BackupHold(1, getTime(), Long.MAX_VALUE / 2, getTime());
+        for (SimulatedNode node : hash.cluster.nodes.getNodes()) {
+            node.runAction(protocol -> protocol.getExports().changeHold(hold, () -> {}));
+        }
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "a"), getTime() + SECOND);
+
+        SimulatedSweeper.startSweeps(hash.cluster);
+        hash.cluster.runFor(2 * PURGE_MICROS);
+
+        for (SimulatedNode replica : hash.cluster.nodes.getReplicas(KEY)) {
+            assertThat(replica.getRows()).hasSize(3).allMatch(Row::isTombstone);
+        }
+    }
+
+    @Test
+    void sweepsFieldsAndKeepsHeaderWhileReplicaIsDown() {
+        hash.cluster.injectFault(Fault.NodeAction.KILL, PURGE_MICROS, 2);
+        hash.cluster.runFor(4 * SECOND);
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "a"), getTime() + SECOND);
+
+        SimulatedSweeper.startSweeps(hash.cluster);
+        hash.cluster.runFor(PURGE_MICROS / 2);
+
+        SimulatedNode survivor = hash.cluster.nodes.getNode(1);
+        assertThat(survivor.findRow(toField("a"))).matches(Row::isTombstone);
+        assertThat(survivor.findRow(HEADER_KEY)).matches(row -> !row.isTombstone());
+        hash.cluster.runFor(3 * PURGE_MICROS);
+        assertStoredKeys();
+    }
+
+    private void assertStoredKeys(Key... expectedKeys) {
+        for (SimulatedNode replica : hash.cluster.nodes.getReplicas(KEY)) {
+            assertThat(replica.getRows().stream().map(Row::key).toList()).isEqualTo(List.of(expectedKeys));
+        }
+    }
+
+    private long getTime() {
+        return hash.cluster.nodes.getClusterTimeMicros();
+    }
+}
