@@ -26,7 +26,7 @@ A transaction's result cannot be backdated.
 
 A call that is repeated has one command. A later one would have the version of its first attempt, with other dependencies.
 
-An indeterminate plain write that appears late can still replace the result of a later transaction, as in the Java client. `EXAT` and `PXAT` are converted with each node's own offset, so two attempts of such a `SET` have different ids.
+An indeterminate plain write that appears late can still replace the result of a later transaction, as in the Java client. [repeated-calls.md](repeated-calls.md) has the source of the time, and the counts of a repetition.
 
 ## Connections
 

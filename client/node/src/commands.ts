@@ -1,5 +1,5 @@
 import { createClient, type TypeMapping } from "redis";
-import type { Command } from "./router.js";
+import type { Command } from "./calls.js";
 
 /** It never connects. Its methods encode the arguments and convert the replies. */
 const TEMPLATE = createClient({ RESP: 2 });

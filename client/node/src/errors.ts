@@ -1,6 +1,8 @@
 import { ErrorReply } from "redis";
 
-const ERROR_PATTERN = /^([A-Z_]+) (?:\((retryable|permanent)(, indeterminate)?\) )?(.*)$/s;
+/** The cause of an EXECABORT decides whether another node may succeed. */
+const ERROR_PATTERN =
+  /^(?:EXECABORT Transaction discarded because of: (?=[A-Z_]+ \())?([A-Z_]+) (?:\((retryable|permanent)(, indeterminate)?\) )?(.*)$/s;
 
 /** A refused or failed command. If `isIndeterminate` is true, a write may still take effect. */
 export class CausalKvError extends Error {

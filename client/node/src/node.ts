@@ -1,7 +1,7 @@
 import { Connection, type ConnectionOptions, checkConnectionOptions } from "./connection.js";
 import { CausalKvError } from "./errors.js";
 
-/** The longest round trip of a usable node, and therefore the largest error of its time. */
+/** The longest round trip of a usable node. */
 export const PROBE_MILLISECONDS = 500;
 
 const PROBE_TIMEOUT_MILLISECONDS = 2000;
@@ -15,14 +15,14 @@ export interface Probe {
   readonly result: Promise<Node>;
 }
 
-/** The connections to one node, and its cluster time. */
+/** The connections to one node, and its probes. */
 export class Node {
   readonly #createConnection: () => Connection;
   #connections: Connection[] = [];
   #probeConnection: Connection | undefined;
   #probe: Probe | undefined;
-  #sampleTime = Number.NEGATIVE_INFINITY;
-  #sampleMicros = 0;
+  #answerTime = Number.NEGATIVE_INFINITY;
+  #answerMicros = 0;
 
   constructor(url: string, options: ConnectionOptions) {
     checkConnectionOptions(url, options);
@@ -30,13 +30,13 @@ export class Node {
   }
 
   /** Returns the milliseconds since the last successful probe. */
-  getSampleAge(): number {
-    return performance.now() - this.#sampleTime;
+  getProbeAge(): number {
+    return performance.now() - this.#answerTime;
   }
 
   /** Returns a lower bound of the cluster time. A probe must have succeeded. */
   estimateTimeMicros(): number {
-    return this.#sampleMicros + Math.floor(this.getSampleAge() * MIN_MICROS_PER_MILLISECOND);
+    return this.#answerMicros + Math.floor(this.getProbeAge() * MIN_MICROS_PER_MILLISECOND);
   }
 
   /** Asks the node for the time, unless a probe is in progress. Only a node that can serve requests answers. */
@@ -64,6 +64,12 @@ export class Node {
     return created;
   }
 
+  closeIdleConnections(): void {
+    for (const connection of this.#connections.filter(({ pendingCount }) => pendingCount === 0)) {
+      connection.close();
+    }
+  }
+
   /** Fails the pending commands and the probe. Later ones open new connections. */
   closeConnections(): void {
     for (const connection of [...this.#connections, this.#probeConnection]) {
@@ -82,8 +88,8 @@ export class Node {
     if (replyTime - sendTime > PROBE_MILLISECONDS) {
       throw new CausalKvError("UNREACHABLE", `the node took ${Math.round(replyTime - sendTime)} ms to answer SESSION TIME`, true);
     }
-    this.#sampleTime = replyTime;
-    this.#sampleMicros = Number(timeMicros);
+    this.#answerTime = replyTime;
+    this.#answerMicros = Number(timeMicros);
     return this;
   }
 }

@@ -1,18 +1,18 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { ErrorReply, type RedisArgument, type TypeMapping } from "redis";
+import { type Command, listArguments, listPrepareArguments, mayWrite } from "./calls.js";
 import { CausalKvError, convertError } from "./errors.js";
 import { type Node, PROBE_MILLISECONDS } from "./node.js";
 
 /** A node whose reply takes this long is probed. */
 const LATE_REPLY_MILLISECONDS = 250;
 
-/** A command can overwrite writes from up to 500 ms after its time, and the time of a later one may be PROBE_MILLISECONDS too low. */
+/** A command can overwrite writes from up to 500 ms after its time, and a node checks for later transactions only after 1 s. */
 const INDETERMINATE_MILLISECONDS = 1000;
 
-const MAX_SAMPLE_MILLISECONDS = 5000;
+const MAX_PROBE_AGE_MILLISECONDS = 5000;
+const LOCAL_PROBE_INTERVAL_MILLISECONDS = 4000;
 const MAX_BACKOFF_MILLISECONDS = 200;
-
-export type Command = readonly RedisArgument[];
 
 export interface Outcome {
   /** They replace the tokens that were sent. */
@@ -27,6 +27,7 @@ export class Router {
   readonly #nodes: Node[];
   readonly #timeout: number;
   #boundNode: Node | undefined;
+  #localProbeTime = Number.NEGATIVE_INFINITY;
   #isClosed = false;
 
   constructor(localNodes: Node[], fallbackNodes: Node[], timeoutMilliseconds: number) {
@@ -37,40 +38,50 @@ export class Router {
 
   /** Runs one command or one MULTI block. An indeterminate error is returned only when no later write can lose to the command. */
   async runCommands(tokens: string[], commands: Command[], typeMapping?: TypeMapping): Promise<Outcome> {
-    const callArguments = [tokens.join("."), ...commands.flatMap((command) => [String(command.length), ...command])];
+    if (/^(AT|REPEATED)$/i.test(tokens.join("."))) {
+      return { tokens, reply: new CausalKvError("TOKEN_INVALID", "token is a keyword of SESSION RUN", false) };
+    }
+    const callArguments = listArguments(tokens, commands);
+    const isWrite = mayWrite(commands);
     const deadline = performance.now() + this.#timeout;
     let mayHaveRun = false;
     let failedNode: Node | undefined;
-    let timeMicros = 0;
+    let callTime = "";
+    let counts: unknown = null;
     let attemptTime = 0;
     const failedAttemptTokens: string[] = [];
     for (let backoff = 5; ; backoff = Math.min(2 * backoff, MAX_BACKOFF_MILLISECONDS)) {
       let node: Node | undefined;
+      let isWriteSent = false;
       let failure: CausalKvError;
       try {
         node = await this.#getNode(deadline);
-        if (!mayHaveRun) {
-          timeMicros = node.estimateTimeMicros();
+        if (isWrite && !mayHaveRun) {
+          [callTime, counts] = await this.#prepareWrite(node, listPrepareArguments(tokens, commands), deadline, typeMapping);
           attemptTime = performance.now();
         }
-        const call = ["SESSION", "RUN", "AT", String(timeMicros), ...(mayHaveRun ? ["REPEATED"] : []), ...callArguments];
+        const call = ["SESSION", "RUN", ...(isWrite ? ["AT", callTime] : []), ...(mayHaveRun ? ["REPEATED"] : []), ...callArguments];
+        isWriteSent = isWrite;
         const [token, replies] = (await this.#sendCall(node, call, deadline, typeMapping)) as [RedisArgument, unknown[]];
         const reply = replies.at(-1);
         if (!(reply instanceof ErrorReply)) {
-          return { tokens: [String(token)], reply };
+          return { tokens: [String(token)], reply: counts ?? reply };
+        }
+        failure = convertError(reply);
+        if (failure.code === "COUNT_UNKNOWN" && counts !== null) {
+          return { tokens: [String(token)], reply: counts };
         }
         failedAttemptTokens.push(String(token));
-        failure = convertError(reply);
       } catch (error) {
         failure = convertError(error);
       }
-      mayHaveRun ||= failure.isIndeterminate;
+      mayHaveRun ||= isWriteSent && failure.isIndeterminate;
       let isFinal = !failure.isRetryable || performance.now() + backoff >= deadline;
       if (!isFinal && node && (await this.#isStillBound(node, deadline))) {
         const needsNewTime = failure.code === "VERSION_EXPIRED" && !mayHaveRun;
         // One repetition at a healthy node covers a broken connection.
         isFinal = !needsNewTime && (failure.code !== "UNREACHABLE" || node === failedNode);
-        failedNode = node;
+        failedNode = needsNewTime ? failedNode : node;
       }
       if (isFinal) {
         await sleep(mayHaveRun ? Math.max(0, attemptTime + INDETERMINATE_MILLISECONDS - performance.now()) : 0);
@@ -88,19 +99,40 @@ export class Router {
     }
   }
 
+  /**
+   * Returns the time for all attempts of a write, and its counts or null. The time comes from the node, after the call has begun. An
+   * earlier one would lose to acknowledged writes, and shorten a time to live.
+   */
+  async #prepareWrite(node: Node, callArguments: RedisArgument[], deadline: number, typeMapping?: TypeMapping): Promise<[string, unknown]> {
+    try {
+      const [time, counts] = (await this.#sendCall(node, ["SESSION", "PREPARE", ...callArguments], deadline, typeMapping)) as unknown[];
+      return [String(time), counts];
+    } catch (error) {
+      // A node of release 0.4.0 answers SESSION TIME only ten times a second.
+      if (convertError(error).detail.startsWith("unknown subcommand")) {
+        return [String(node.estimateTimeMicros()), null];
+      }
+      throw error;
+    }
+  }
+
   async #sendCall(node: Node, call: RedisArgument[], deadline: number, typeMapping?: TypeMapping): Promise<unknown> {
     this.#checkOpen();
     const connection = node.selectConnection();
     let hasTimedOut = false;
     const timer = setInterval(async () => {
       hasTimedOut = performance.now() >= deadline;
-      if (hasTimedOut || (node.getSampleAge() > LATE_REPLY_MILLISECONDS && !(await this.#isStillBound(node, deadline)))) {
+      if (hasTimedOut || (node.getProbeAge() > LATE_REPLY_MILLISECONDS && !(await this.#isStillBound(node, deadline)))) {
         connection.close();
       }
     }, LATE_REPLY_MILLISECONDS);
     try {
       return await connection.sendCommand(call, typeMapping);
     } catch (error) {
+      if (!connection.isOpen) {
+        // After a reboot of the node's host, each of the others would fail at its next use too.
+        node.closeIdleConnections();
+      }
       throw hasTimedOut ? new CausalKvError("TIMEOUT", `no reply within timeoutMilliseconds=${this.#timeout}`, true, true) : error;
     } finally {
       clearInterval(timer);
@@ -108,23 +140,23 @@ export class Router {
   }
 
   async #getNode(deadline: number): Promise<Node> {
-    const node = this.#boundNode;
-    if (node && node.getSampleAge() < MAX_SAMPLE_MILLISECONDS) {
-      return node;
+    let node = this.#boundNode;
+    if (!node || node.getProbeAge() >= MAX_PROBE_AGE_MILLISECONDS) {
+      node = await this.#selectNode(node ? [node] : this.#localNodes, deadline);
+      this.#boundNode ??= node;
     }
-    const selected = await this.#selectNode(node ? [node] : this.#localNodes, deadline);
-    this.#boundNode ??= selected;
-    if (!this.#localNodes.includes(selected)) {
+    if (!this.#localNodes.includes(node) && performance.now() - this.#localProbeTime >= LOCAL_PROBE_INTERVAL_MILLISECONDS) {
       this.#checkOpen();
+      this.#localProbeTime = performance.now();
       Promise.any(this.#localNodes.map((local) => local.startProbe().result)).then(
         (local) => {
           this.#boundNode = local;
         },
-        // The next sample of the time tries again.
+        // The next interval tries again.
         () => {},
       );
     }
-    return selected;
+    return node;
   }
 
   /** Returns false if `node` fails a probe and another node passes one. */

@@ -1,7 +1,8 @@
 import type { TypeMapping } from "redis";
+import type { Command } from "./calls.js";
 import { type Commands, createCommands } from "./commands.js";
 import { CausalKvError } from "./errors.js";
-import type { Command, Router } from "./router.js";
+import type { Router } from "./router.js";
 
 const MAX_TOKEN_COUNT = 256;
 const MAX_COMPACTION_ROUND_COUNT = 8;

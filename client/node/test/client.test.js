@@ -10,28 +10,43 @@ import { Client } from "causalkv";
 const PORTS = process.env.CAUSALKV_PORTS.split(" ").map(Number);
 const URLS = PORTS.map((port) => `redis://127.0.0.1:${port}`);
 
-/** Forwards to the first node. It falls silent at the first command that contains "hold", which it keeps. */
+/** Forwards to the first node. It falls silent at the first SESSION RUN that contains "hold", which it keeps. */
 class HoldingProxy {
   callCount = 0;
   isSilent = false;
   onHold = async () => {};
+  convertRequest = async (data) => data;
+  convertReply = async (data) => data;
+  /** Connections of an earlier generation are reset at their next use. */
+  generation = 0;
   server = createServer((client) => {
     const node = connect(PORTS[0], "127.0.0.1");
-    this.forwardData(client, node);
-    this.forwardData(node, client);
+    this.forwardData(client, node, (data) => this.convertRequest(data));
+    this.forwardData(node, client, (data) => this.convertReply(data));
   });
 
-  forwardData(source, destination) {
+  async start(context) {
+    await once(this.server.listen(0, "127.0.0.1"), "listening");
+    context.after(() => this.server.close());
+    this.url = `redis://127.0.0.1:${this.server.address().port}`;
+    return this;
+  }
+
+  forwardData(source, destination, convertData) {
+    const generation = this.generation;
+    let lastWrite = Promise.resolve();
     source.on("error", () => {}).on("close", () => destination.destroy());
     source.on("data", (data) => {
       this.callCount += data.includes("RUN");
-      if (data.includes("hold") && !this.heldCommand) {
+      if (generation < this.generation) {
+        source.resetAndDestroy();
+      } else if (data.includes("RUN") && data.includes("hold") && !this.heldCommand) {
         this.heldCommand = data;
         this.holdResult = this.onHold().then(() => {
           this.isSilent = true;
         });
       } else if (!this.isSilent) {
-        destination.write(data);
+        lastWrite = lastWrite.then(async () => destination.write(await convertData(data)));
       }
     });
   }
@@ -51,10 +66,8 @@ function createClient(context, options) {
 }
 
 async function createFixture(context) {
-  const proxy = new HoldingProxy();
-  await once(proxy.server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => proxy.server.close());
-  const client = createClient(context, { urls: [`redis://127.0.0.1:${proxy.server.address().port}`], fallbackUrls: URLS.slice(1) });
+  const proxy = await new HoldingProxy().start(context);
+  const client = createClient(context, { urls: [proxy.url], fallbackUrls: URLS.slice(1) });
   const session = client.openSession();
   const direct = createClient(context, { urls: URLS.slice(0, 1) }).openSession();
   const key = `tests/${randomUUID()}`;
@@ -113,6 +126,85 @@ test("an unanswered transaction is indeterminate, and loses to a later write", a
   await proxy.deliverHeldCommand();
 
   assert.equal(await readLatest(), "later");
+});
+
+test("a repeated write returns the count from before its first attempt", async (context) => {
+  const { proxy, session, direct, key } = await createFixture(context);
+  await direct.redis.hSet(key, "hold", 1);
+  session.importToken(direct.exportToken());
+  proxy.onHold = () => proxy.deliverHeldCommand();
+
+  assert.deepEqual(
+    await session.redis
+      .multi()
+      .hDel(key, "hold")
+      .hSet(key, { a: 1, b: "x".repeat(2000) })
+      .exec(),
+    [1, 2],
+  );
+  await proxy.holdResult;
+});
+
+test("a write has no time from before its call", async (context) => {
+  const { proxy, direct, key } = await createFixture(context);
+  proxy.convertReply = (data) => sleep(100, data);
+  const session = createClient(context, { urls: [proxy.url] }).openSession();
+  await session.redis.get(key);
+  await direct.redis.set(key, "earlier");
+
+  const startTime = performance.now();
+  await session.redis.pSetEx(key, 100_000, "later");
+
+  direct.importToken(session.exportToken());
+  assert.equal(await direct.redis.get(key), "later");
+  assert.ok((await direct.redis.pTTL(key)) + performance.now() - startTime > 100_000 - 20);
+});
+
+test("writes through a node of release 0.4.0", async (context) => {
+  const { proxy, key } = await createFixture(context);
+  proxy.convertRequest = async (data) => String(data).replace("PREPARE", "UNKNOWN");
+
+  assert.equal(
+    await createClient(context, { urls: [proxy.url] })
+      .openSession()
+      .redis.hSet(key, "a", 1),
+    1,
+  );
+});
+
+test("returns to the local node while replies are late", async (context) => {
+  const [local, fallback] = [await new HoldingProxy().start(context), await new HoldingProxy().start(context)];
+  fallback.convertRequest = (data) => sleep(data.includes("RUN") ? 600 : 0, data);
+  local.isSilent = true;
+  const session = createClient(context, { urls: [local.url], fallbackUrls: [fallback.url] }).openSession();
+  // The probes that are in progress time out.
+  for (let count = 0; count < 5; count++) {
+    await session.redis.get("key");
+  }
+
+  local.isSilent = false;
+
+  for (const deadline = Date.now() + 60_000; local.callCount === 0; await session.redis.get("key")) {
+    assert.ok(Date.now() < deadline, "the client has not returned to the local node");
+  }
+});
+
+test("replaces all connections after a reboot of the host", async (context) => {
+  const proxy = await new HoldingProxy().start(context);
+  const client = createClient(context, { urls: [proxy.url] });
+  await Promise.all(Array.from({ length: 8 }, () => client.openSession().redis.get("key")));
+
+  proxy.generation++;
+
+  assert.equal(await client.openSession().redis.get("key"), null);
+});
+
+test("discards a token that is a keyword", async (context) => {
+  const { client, key } = await createFixture(context);
+  for (const token of ["REPEATED", "at"]) {
+    assert.equal(await client.openSession(token, { discardInvalidTokens: true }).redis.set(key, "1"), "OK");
+    assert.equal(await client.openSession(token, { discardInvalidTokens: true }).redis.get(`${key}-absent`), null);
+  }
 });
 
 test("parallel commands end with one token", async (context) => {

@@ -1,6 +1,8 @@
 """Needs a cluster whose Redis ports are in CAUSALKV_PORTS. testing/libraries/run starts one."""
 
 import contextlib
+import itertools
+import multiprocessing
 import os
 import socket
 import threading
@@ -16,29 +18,34 @@ URLS = [f"redis://127.0.0.1:{port}" for port in PORTS]
 
 
 class Proxy:
-    """Forwards to the first node. It falls silent at the first command that contains b"hold", which it keeps."""
+    """Forwards to the first node. It falls silent at the first SESSION RUN that contains b"hold", which it keeps."""
 
     def __init__(self):
-        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.listener = socket.create_server(("127.0.0.1", 0), backlog=256)
         self.url = f"redis://127.0.0.1:{self.listener.getsockname()[1]}"
         self.held_command = None
         self.is_silent = False
         self.on_hold = lambda: None
         self.call_count = 0
+        self.convert_request = self.convert_reply = lambda data: data
+        self.client_sockets = []
+        self.stale_sockets = []
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def accept_connections(self):
         with contextlib.suppress(OSError):
             while True:
                 client, node = self.listener.accept()[0], socket.create_connection(("127.0.0.1", PORTS[0]))
+                self.client_sockets.append(client)
                 for sockets in ((client, node), (node, client)):
                     threading.Thread(target=self.forward_data, args=sockets, daemon=True).start()
 
     def forward_data(self, source, destination):
         with contextlib.suppress(OSError), source:
-            while data := source.recv(65536):
+            while (data := source.recv(65536)) and source not in self.stale_sockets:
+                data = self.convert_request(data) if source in self.client_sockets else self.convert_reply(data)
                 self.call_count += b"RUN" in data
-                if b"hold" in data and self.held_command is None:
+                if b"RUN" in data and b"hold" in data and self.held_command is None:
                     self.held_command = data
                     self.on_hold()
                     self.is_silent = True
@@ -68,6 +75,10 @@ class ClientTest(unittest.TestCase):
             self.assertLess(time.monotonic(), deadline)
             self.session.get(self.key)
             time.sleep(0.01)
+
+    def open_proxy_session(self):
+        """Returns a session of a new client that has no fallback node."""
+        return self.enterContext(Client([self.proxy.url], timeout=20, decode_responses=True)).open_session()
 
     def read_latest(self):
         """GETEX is a transaction, so it sees every acknowledged write."""
@@ -127,6 +138,107 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual(self.read_latest(), "later")
 
+    def test_repeated_write_returns_count_from_before_its_first_attempt(self):
+        self.direct.hset(self.key, mapping={"hold": 1, "other": 1})
+        self.direct.set(f"{self.key}-hold", 1)
+        self.session.import_token(self.direct.export_token())
+        transaction = self.session.begin_transaction().hdel(self.key, "hold").hset(self.key, mapping={"a": 1, "b": "x" * 2000})
+        for run_write, expected in [(lambda: self.session.delete(f"{self.key}-hold"), 1), (transaction.commit, [1, 2])]:
+            proxy = self.proxy
+            proxy.held_command, proxy.is_silent, proxy.on_hold = None, False, proxy.deliver_held_command
+            self.wait_for_proxy()
+
+            self.assertEqual(run_write(), expected)
+
+    def test_write_has_no_time_from_before_its_call(self):
+        self.proxy.convert_reply = lambda data: time.sleep(0.1) or data
+        session = self.open_proxy_session()
+        session.get(self.key)
+        self.direct.set(self.key, "earlier")
+
+        start_time = time.monotonic()
+        session.set(self.key, "later", px=100_000)
+
+        self.direct.import_token(session.export_token())
+        self.assertEqual(self.direct.get(self.key), "later")
+        self.assertGreater(self.direct.pttl(self.key) + 1000 * (time.monotonic() - start_time), 100_000 - 20)
+
+    def test_writes_through_node_of_release_0_4_0(self):
+        self.proxy.convert_request = lambda data: data.replace(b"PREPARE", b"UNKNOWN").replace(b"COMPACT", b"UNKNOWN")
+        session = self.open_proxy_session()
+
+        self.assertEqual(session.hset(self.key, "a", 1), 1)
+        self.direct.set(f"{self.key}-other", 1)
+        session.import_token(self.direct.export_token())
+        session._compact_token()
+
+        self.assertNotIn(".", session.export_token())
+        self.assertEqual(session.get(f"{self.key}-other"), "1")
+
+    def test_returns_to_local_node_while_replies_are_late(self):
+        fallback = Proxy()
+        self.addCleanup(fallback.listener.close)
+        fallback.convert_request = lambda data: time.sleep(0.6 * (b"RUN" in data)) or data
+        self.proxy.is_silent = True
+        self.session = self.enterContext(Client([self.proxy.url], [fallback.url], timeout=20)).open_session()
+        self.session.get(self.key)
+        # The probes that are in progress time out.
+        for _ in range(4):
+            self.session.get(self.key)
+
+        self.proxy.is_silent = False
+
+        self.wait_for_proxy()
+
+    def test_runs_over_100_commands_at_once(self):
+        client, barrier = self.enterContext(Client([self.proxy.url], timeout=20)), threading.Barrier(120, timeout=20)
+        self.proxy.convert_request = lambda data: (b"RUN" in data and barrier.wait(), data)[1]
+
+        with ThreadPoolExecutor(barrier.parties) as executor:
+            self.assertEqual(set(executor.map(lambda _: client.open_session().get(self.key), range(barrier.parties))), {None})
+
+    def test_replaces_all_connections_after_reboot_of_host(self):
+        client, barrier = self.enterContext(Client([self.proxy.url], timeout=20)), threading.Barrier(4, timeout=20)
+        self.proxy.convert_request = lambda data: (b"RUN" in data and barrier.wait(), data)[1]
+        with ThreadPoolExecutor(barrier.parties) as executor:
+            list(executor.map(lambda _: client.open_session().get(self.key), range(barrier.parties)))
+        self.proxy.convert_request = lambda data: data
+        self.proxy.stale_sockets = list(self.proxy.client_sockets)
+
+        self.assertIsNone(client.open_session().get(self.key))
+
+        deadline = time.monotonic() + 60
+        while sum(each.fileno() < 0 for each in self.proxy.stale_sockets) < barrier.parties:
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
+
+    def test_sends_value_for_longer_than_socket_timeout(self):
+        session = self.open_proxy_session()
+        session.get(self.key)
+        chunk_count = itertools.count()
+        # The pauses take 3 s. The kernel's buffers hold only a part of the argument.
+        self.proxy.convert_request = lambda data: time.sleep(0.1 * (next(chunk_count) < 30)) or data
+
+        with self.assertRaisesRegex(CausalKvError, r"VALUE_TOO_LARGE \(permanent\)"):
+            session.set(self.key, b"x" * 15_000_000)
+
+    def test_forked_process_does_not_wait_for_inherited_probe(self):
+        client = self.enterContext(Client([self.proxy.url], timeout=8, socket_timeout=60))
+        is_probing = threading.Event()
+        self.proxy.convert_request = lambda data: data if is_probing.is_set() or b"TIME" not in data else is_probing.set() or b""
+        client._router.nodes[0].start_probe()
+        is_probing.wait()
+
+        child = multiprocessing.get_context("fork").Process(target=client.open_session().get, args=(self.key,))
+        child.start()
+        child.join()
+
+        self.assertEqual(child.exitcode, 0)
+
+    def test_returns_empty_reply_of_redis_py(self):
+        self.assertEqual(self.session.mget([]), [])
+        self.assertEqual(self.session.begin_transaction().mget([]).incr(self.key).commit(), [[], 1])
+
     def test_parallel_commands_end_with_one_token(self):
         keys = [f"{self.key}-{index}" for index in range(20)]
         with ThreadPoolExecutor(len(keys)) as executor:
@@ -143,6 +255,11 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(CausalKvError, "TOKEN_INVALID"):
             self.client.open_session(token).get(self.key)
         self.assertEqual(self.client.open_session(token, discard_invalid_tokens=True).get(self.key), "1")
+
+    def test_discards_token_that_is_a_keyword(self):
+        for token in ("REPEATED", "at"):
+            self.assertTrue(self.client.open_session(token, discard_invalid_tokens=True).set(self.key, "1"))
+            self.assertIsNone(self.client.open_session(token, discard_invalid_tokens=True).get(f"{self.key}-absent"))
 
     def test_write_without_a_node_is_rejected(self):
         with socket.socket() as unused:

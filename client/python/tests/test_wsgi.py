@@ -57,7 +57,7 @@ class WsgiTest(unittest.TestCase):
         match ending:
             case "empty" | "redirect":
                 return iter(())
-            case "body" | "error_status" | "oversized_cookie":
+            case "body" | "set_cookie" | "error_status" | "oversized_cookie":
                 return [b"saved"]
             case "write_after_status":
                 self.write_key()

@@ -4,7 +4,10 @@ import re
 
 import redis
 
-_ERROR_PATTERN = re.compile(r"(?:([A-Z_]+) )?\((retryable|permanent)(, indeterminate)?\) (.*)", re.DOTALL)
+_ERROR_PATTERN = re.compile(
+    r"(?:Transaction discarded because of: )?(?:([A-Z_]+) )?\((retryable|permanent)(, indeterminate)?\) (.*)", re.DOTALL
+)
+"""The cause of an EXECABORT decides whether another node may succeed."""
 
 
 class CausalKvError(redis.ResponseError):

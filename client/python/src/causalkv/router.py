@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import functools
+import math
 import random
 import time
 from collections.abc import Sequence
@@ -10,16 +11,16 @@ from typing import Any
 
 import redis
 
+from .calls import Command, list_arguments, list_prepare_arguments, may_write
 from .errors import CausalKvError, convert_error
 from .node import LATE_REPLY_SECONDS, PROBE_SECONDS, Node
 
-_MAX_SAMPLE_SECONDS = 5.0
+_MAX_PROBE_AGE_SECONDS = 5.0
+_LOCAL_PROBE_INTERVAL_SECONDS = 4.0
 _MAX_BACKOFF_SECONDS = 0.2
 
 _INDETERMINATE_SECONDS = 1.0
-"""A command can overwrite writes from up to 0.5 s after its time, and the time of a later one may be PROBE_SECONDS too low."""
-
-Command = Sequence[Any]
+"""A command can overwrite writes from up to 0.5 s after its time, and a node checks for later transactions only after 1 s."""
 
 
 class Router:
@@ -30,6 +31,7 @@ class Router:
         self._local_nodes = local_nodes
         self._timeout = timeout
         self._bound_node: Node | None = None
+        self._local_probe_time = -math.inf
 
     def run_commands(self, tokens: Sequence[str], commands: Sequence[Command]) -> tuple[list[str], Any]:
         """Runs one command or one MULTI block.
@@ -37,30 +39,35 @@ class Router:
         Returns the tokens that replace tokens, and the last reply or a CausalKvError. An indeterminate error is returned only
         when no later write can lose to the command.
         """
-        arguments = [".".join(tokens), *(argument for command in commands for argument in (len(command), *command))]
+        if ".".join(tokens).upper() in ("AT", "REPEATED"):
+            return list(tokens), CausalKvError("TOKEN_INVALID", "token is a keyword of SESSION RUN", False)
+        arguments, is_write = list_arguments(tokens, commands), may_write(commands)
         deadline = time.monotonic() + self._timeout
         backoff_seconds = 0.005
         may_have_run = False
         failed_node = None
-        time_micros, attempt_time = 0, 0.0
         failed_attempt_tokens: list[str] = []
+        call_time, counts, attempt_time = None, None, 0.0
         while True:
-            node = None
+            node, is_write_sent = None, False
             try:
                 node = self._get_node(deadline)
-                if not may_have_run:
-                    time_micros, attempt_time = node.estimate_time_micros(), time.monotonic()
-                token, replies = node.send_command(
-                    ["SESSION", "RUN", "AT", time_micros, *(["REPEATED"] if may_have_run else []), *arguments],
-                    functools.partial(self._check_late_reply, node, deadline),
-                )
+                check_late_reply = functools.partial(self._check_late_reply, node, deadline)
+                if is_write and not may_have_run:
+                    call_time, counts = node.prepare_write(list_prepare_arguments(tokens, commands), check_late_reply)
+                    attempt_time = time.monotonic()
+                options = ["AT", call_time, *(["REPEATED"] if may_have_run else [])] if is_write else []
+                is_write_sent = is_write
+                token, replies = node.send_command(["SESSION", "RUN", *options, *arguments], check_late_reply)
                 if not isinstance(replies[-1], redis.RedisError):
-                    return [token.decode()], replies[-1]
-                failed_attempt_tokens.append(token.decode())
+                    return [token.decode()], replies[-1] if counts is None else counts
                 failure = convert_error(replies[-1])
+                if failure.code == "COUNT_UNKNOWN" and counts is not None:
+                    return [token.decode()], counts
+                failed_attempt_tokens.append(token.decode())
             except CausalKvError as error:
                 failure = error
-            may_have_run |= failure.is_indeterminate
+            may_have_run |= is_write_sent and failure.is_indeterminate
             if not failure.is_retryable or time.monotonic() + backoff_seconds >= deadline:
                 break
             if node is not None and self._is_still_bound(node, deadline):
@@ -68,7 +75,7 @@ class Router:
                 # One repetition at a healthy node covers a broken connection.
                 if not needs_new_time and (failure.code != "UNREACHABLE" or node is failed_node):
                     break
-                failed_node = node
+                failed_node = failed_node if needs_new_time else node
             time.sleep(random.uniform(0.5, 1) * backoff_seconds)
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
         if may_have_run:
@@ -77,15 +84,15 @@ class Router:
 
     def _get_node(self, deadline: float) -> Node:
         node = self._bound_node
-        if node is not None and node.get_sample_age() < _MAX_SAMPLE_SECONDS:
-            return node
-        selected = self._select_node(self._local_nodes if node is None else [node], deadline)
         if node is None:
-            self._bound_node = selected
-        if selected not in self._local_nodes:
+            node = self._bound_node = self._select_node(self._local_nodes, deadline)
+        elif node.get_probe_age() >= _MAX_PROBE_AGE_SECONDS:
+            node = self._select_node([node], deadline)
+        if node not in self._local_nodes and time.monotonic() - self._local_probe_time >= _LOCAL_PROBE_INTERVAL_SECONDS:
+            self._local_probe_time = time.monotonic()
             for local_node in self._local_nodes:
                 local_node.start_probe().result.add_done_callback(self._return_to_local_node)
-        return selected
+        return node
 
     def _return_to_local_node(self, result: "concurrent.futures.Future[Node]") -> None:
         if result.exception() is None and self._bound_node not in self._local_nodes:
@@ -94,7 +101,7 @@ class Router:
     def _check_late_reply(self, node: Node, deadline: float) -> None:
         if time.monotonic() >= deadline:
             raise CausalKvError("TIMEOUT", f"no reply within timeout={self._timeout} s", True, is_indeterminate=True)
-        if node.get_sample_age() > LATE_REPLY_SECONDS and not self._is_still_bound(node, deadline):
+        if node.get_probe_age() > LATE_REPLY_SECONDS and not self._is_still_bound(node, deadline):
             raise CausalKvError("UNREACHABLE", "the node has stopped answering", True, is_indeterminate=True)
 
     def _is_still_bound(self, node: Node, deadline: float) -> bool:

@@ -6,9 +6,11 @@ from typing import TYPE_CHECKING, Any
 
 import redis
 import redis.commands.core
+from redis.client import EMPTY_RESPONSE
 
+from .calls import Command
 from .errors import CausalKvError, convert_error
-from .router import Command, Router
+from .router import Router
 
 _MAX_TOKEN_COUNT = 256
 _MAX_COMPACTION_ROUND_COUNT = 8
@@ -56,6 +58,8 @@ class Session(_Commands):
         """Runs one command. Raises CausalKvError if it fails."""
         if arguments[0] in ("WATCH", "watch"):
             raise redis.DataError("WATCH is not supported, because sessions share connections")
+        if EMPTY_RESPONSE in options:
+            return options[EMPTY_RESPONSE]
         return self._convert_reply(arguments, options, self._run_commands([arguments]))
 
     def _convert_reply(self, command: Command, options: dict[str, Any], reply: Any) -> Any:
@@ -142,5 +146,9 @@ class Transaction(_Commands):
     def commit(self) -> list[Any]:
         """Runs the commands atomically. As in Redis, one of them can fail alone, and its reply is then a CausalKvError."""
         calls, self._calls = self._calls, []
-        replies = self._session._run_commands([["MULTI"], *(command for command, _ in calls), ["EXEC"]])
-        return [self._session._convert_reply(command, options, reply) for (command, options), reply in zip(calls, replies)]
+        commands = [command for command, options in calls if EMPTY_RESPONSE not in options]
+        replies = iter(self._session._run_commands([["MULTI"], *commands, ["EXEC"]]))
+        return [
+            options[EMPTY_RESPONSE] if EMPTY_RESPONSE in options else self._session._convert_reply(command, options, next(replies))
+            for command, options in calls
+        ]

@@ -76,7 +76,7 @@ final class BatchCommand extends SessionCommand {
         return valuesBySortKey;
     }
 
-    private static String[] splitAssignment(String optionName, String text) {
+    static String[] splitAssignment(String optionName, String text) {
         String[] fields = text.split("=", 2);
         if (fields.length < 2) {
             throw new IllegalArgumentException(optionName + " " + text + " is not of the form SORT=VALUE");

@@ -83,7 +83,7 @@ final class TransactCommand extends SessionCommand {
             description = "The expiry for --put and --set-expiry. Default: never.")
     private @Nullable Long timeToLiveSeconds;
 
-    @Option(names = "--keep-ttl", description = "With --put, a present item keeps its expiry.")
+    @Option(names = "--keep-ttl", description = "With --put, an item keeps its expiry; a new one has none.")
     private boolean keepsExpiry;
 
     @Option(
@@ -114,15 +114,20 @@ final class TransactCommand extends SessionCommand {
             throw new IllegalArgumentException(
                     "PARTITION " + partitionText + " has a sort key; give it with an option");
         }
+        if (keepsExpiry && timeToLiveSeconds != null && expiringKeys.isEmpty()) {
+            throw new IllegalArgumentException("beside --keep-ttl, --ttl applies only to --set-expiry");
+        }
         var conditions = new ArrayList<Condition>();
         absentKeys.forEach(sort -> conditions.add(new Condition.Absent(parseKey(sort))));
         presentKeys.forEach(sort -> conditions.add(new Condition.Present(parseKey(sort))));
-        BatchCommand.parseAssignments("--if-version", expectedVersions)
-                .forEach((sort, version) ->
-                        conditions.add(new Condition.VersionEquals(parseKey(sort), parseVersion(version))));
-        BatchCommand.parseAssignments("--if-equals", expectedValues)
-                .forEach((sort, value) ->
-                        conditions.add(new Condition.ValueEquals(parseKey(sort), Utf8.encodeText("value", value))));
+        for (String text : expectedVersions) {
+            String[] fields = BatchCommand.splitAssignment("--if-version", text);
+            conditions.add(new Condition.VersionEquals(parseKey(fields[0]), parseVersion(fields[1])));
+        }
+        for (String text : expectedValues) {
+            String[] fields = BatchCommand.splitAssignment("--if-equals", text);
+            conditions.add(new Condition.ValueEquals(parseKey(fields[0]), Utf8.encodeText("value", fields[1])));
+        }
         var transaction = new Transaction(
                 conditions,
                 listSteps(),

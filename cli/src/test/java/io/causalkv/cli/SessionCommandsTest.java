@@ -178,6 +178,8 @@ class SessionCommandsTest {
                         .asString())
                 .isEqualTo("FALSE_CONDITION");
         runJson(1, "transact", "orders/lock", "--if-equals=owner=ben", "--delete=owner");
+        runJson(1, "transact", "orders/lock", "--if-equals=owner=ben", "--if-equals=owner=ana", "--delete=owner");
+        runJson(2, "transact", "orders/lock", "--put=owner=ben", "--keep-ttl", "--ttl=60");
         JsonNode version = runJson(0, "get", "orders/lock/owner").get("version");
         assertThat(version.get("id").isString())
                 .as("a parser with doubles keeps the id")

@@ -33,6 +33,14 @@ final class CookieResponse extends HttpServletResponseWrapper implements AutoClo
     }
 
     @Override
+    public void setHeader(String name, String value) {
+        super.setHeader(name, value);
+        if (RequestSession.SET_COOKIE.equalsIgnoreCase(name)) {
+            mayBeReset = true;
+        }
+    }
+
+    @Override
     public void setContentLength(int length) {
         updateCookies();
         super.setContentLength(length);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The session of one HTTP request through all of its dispatches, and the cookies that its response has so far. Thread-safe. */
 final class RequestSession {
-    private static final String SET_COOKIE = "Set-Cookie";
+    static final String SET_COOKIE = "Set-Cookie";
 
     private final SessionCookies cookies;
     private final String cookieHeader;

@@ -242,6 +242,10 @@ class SessionFilterTest {
                     response.getWriter().print("discarded");
                     response.reset();
                 }
+                case "set_cookie" -> {
+                    response.getWriter().print("<html>");
+                    response.setHeader("Set-Cookie", "theme=dark");
+                }
                 case "forward" -> request.getRequestDispatcher("/fragment").forward(request, response);
                 case "include", "include_overflow" -> {
                     response.getWriter().print("<html>");

@@ -5,14 +5,24 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.transaction.Condition;
+import io.causalkv.core.wire.Fields;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster time that a client has given to a command of {@code SESSION RUN AT}. It replaces the {@link ClientPresence contact
  * time}, so the command loses to later writes however long a network or a proxy delays it.
- *
- * @param isRepeated whether an earlier attempt of the command may have run
  */
-record CallTime(long timeMicros, boolean isRepeated) {
+final class CallTime {
+    enum Attempt {
+        /** {@code SESSION PREPARE}, which computes the command's reply and writes nothing. */
+        DRY_RUN,
+        FIRST,
+        /** An earlier attempt of the command may have run. */
+        REPEATED
+    }
+
     static final Failure KEY_CHANGED = new Failure(
             ErrorCode.VERSION_EXPIRED, "not written, because the key has changed since the time of SESSION RUN AT");
 
@@ -24,11 +34,77 @@ record CallTime(long timeMicros, boolean isRepeated) {
 
     private static final long MAX_LEAD_MICROS = 1_000_000;
 
+    /** The sum with any valid Unix time fits 63 bits. */
+    private static final long MAX_WALL_OFFSET_MICROS = 1000L * 365 * 86_400 * 1_000_000;
+
     /** A transaction that arrives within this time is not refused for concurrent writes, so those on a hot key make progress. */
     private static final long TRANSACTION_GRACE_MICROS = 500_000;
 
     /** A client must not report a call as indeterminate earlier than this after its time. */
     private static final long MIN_ABANDONMENT_MICROS = 1_000_000;
+
+    private final long timeMicros;
+    private final @Nullable Long wallOffsetMicros;
+    private final Attempt attempt;
+    private boolean isCountTrusted;
+
+    /** {@code wallOffsetMicros} is null unless {@code SESSION PREPARE} has returned the time, at feature level 6. */
+    CallTime(long timeMicros, @Nullable Long wallOffsetMicros, Attempt attempt) {
+        this.timeMicros = timeMicros;
+        this.wallOffsetMicros = wallOffsetMicros;
+        this.attempt = attempt;
+    }
+
+    /** Parses the result of {@link #formatTime}. */
+    static CallTime parseTime(byte[] text, Attempt attempt) {
+        int colonIndex = new String(text, StandardCharsets.ISO_8859_1).indexOf(':');
+        byte[] timeText = colonIndex < 0 ? text : Arrays.copyOf(text, colonIndex);
+        long timeMicros = Arguments.parseInteger(timeText, "the time of SESSION RUN AT is not an integer");
+        if (colonIndex < 0) {
+            return new CallTime(timeMicros, null, attempt);
+        }
+        long offsetMicros = Arguments.parseInteger(
+                Arrays.copyOfRange(text, colonIndex + 1, text.length),
+                "the wall offset of SESSION RUN AT is not an integer");
+        if (offsetMicros < -MAX_WALL_OFFSET_MICROS || offsetMicros > MAX_WALL_OFFSET_MICROS) {
+            throw Fields.createMalformed("the wall offset " + offsetMicros + " of SESSION RUN AT exceeds 1,000 years");
+        }
+        return new CallTime(timeMicros, offsetMicros, attempt);
+    }
+
+    String formatTime() {
+        return timeMicros + (wallOffsetMicros == null ? "" : ":" + wallOffsetMicros);
+    }
+
+    long timeMicros() {
+        return timeMicros;
+    }
+
+    boolean isRepeated() {
+        return attempt == Attempt.REPEATED;
+    }
+
+    boolean isDryRun() {
+        return attempt == Attempt.DRY_RUN;
+    }
+
+    /** Returns whether the client has the command's counts from a dry run, and all attempts convert a Unix time alike. */
+    boolean isPrepared() {
+        return wallOffsetMicros != null;
+    }
+
+    long selectWallOffset(long nodeOffsetMicros) {
+        return wallOffsetMicros == null ? nodeOffsetMicros : wallOffsetMicros;
+    }
+
+    /** A repetition sets it if its client needs the count. {@link LateWriteCheck} clears it unless the first attempt is absent. */
+    void setCountTrusted(boolean isTrusted) {
+        isCountTrusted = isTrusted;
+    }
+
+    boolean isCountTrusted() {
+        return isCountTrusted;
+    }
 
     /** Returns whether the client may have given up the call, and run a transaction since. */
     boolean mayBeAbandoned(long nowMicros) {
@@ -37,7 +113,7 @@ record CallTime(long timeMicros, boolean isRepeated) {
 
     /** Returns the time of the command at {@code index} in the call. */
     CallTime advanceTime(int index) {
-        return new CallTime(timeMicros + index, isRepeated);
+        return new CallTime(timeMicros + index, wallOffsetMicros, attempt);
     }
 
     /** Returns whether replicas accept a version of this time. {@code nowMicros} is 0 if it is unknown. */

@@ -50,7 +50,7 @@ sealed interface Command {
     /** SESSION IMPORT, which may wait for the verification of its token. */
     record Import() implements Command {}
 
-    /** SESSION RUN, which has a session of its own. */
+    /** SESSION RUN or PREPARE, which has a session of its own. */
     record Run() implements Command {}
 
     /** SESSION TIME, which needs no session. */

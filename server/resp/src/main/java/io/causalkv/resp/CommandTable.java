@@ -112,6 +112,7 @@ final class CommandTable {
         addCommand("SCRIPT|LOAD", 3, Keys.NONE, new Command.Query(ScriptRun::runLoad));
         addLocal("SCRIPT|EXISTS", -3, ScriptRun::runExists);
         addCommand("SESSION|RUN", -5, Keys.NONE, new Command.Run());
+        addCommand("SESSION|PREPARE", -5, Keys.NONE, new Command.Run());
         addCommand("SESSION|TIME", 2, Keys.NONE, new Command.Time());
         addCommand("SESSION|EXPORT", 2, Keys.NONE, new Command.Query(SessionCommands::runExport));
         addCommand("SESSION|COMPACT", 2, Keys.NONE, new Command.Query(SessionCommands::runCompact));

@@ -6,17 +6,24 @@ import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
 import io.causalkv.core.transaction.Condition;
+import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that no transaction has written the keys of a plain write since its client may have given up. Backdating does not make
  * the write lose to such a result, which keeps the timestamp of its base. The check is a linearizable read, because the node's own
  * replica lacks the results from a pause or a partition.
+ *
+ * <p>The count of a repetition stays {@link CallTime#isCountTrusted trusted} only if the check proves that no key has the version of the first attempt, or a later one.
  */
 final class LateWriteCheck {
     private static final int MAX_PARALLEL_READS = 256;
@@ -41,6 +48,7 @@ final class LateWriteCheck {
     /** Passes to {@code onEnd} whether the write may start. */
     void checkKeys(Consumer<Boolean> onEnd) {
         if (!execution.hasLevel5()) {
+            distrustCount();
             onEnd.accept(true);
             return;
         }
@@ -73,40 +81,70 @@ final class LateWriteCheck {
         }
         CallTime callTime = execution.findCallTime();
         // A repetition cannot replace a result whose base is its first attempt, or any later write.
-        long maxBaseTimestamp = callTime != null && callTime.isRepeated() ? callTime.timeMicros() - 1 : Long.MAX_VALUE;
+        boolean isRepeated = callTime != null && callTime.isRepeated();
+        long maxBaseTimestamp = callTime != null && isRepeated ? callTime.timeMicros() - 1 : Long.MAX_VALUE;
         long maxRevision = callTime == null
                 ? presence.computeMaxRevision(execution.getEngine().getClusterTimeMicros())
                 : Math.max(callTime.timeMicros(), execution.getInitialTimestamp());
+        // The conditions also cover the reserved rows of a field's hash, so only a read can show the version of the key
+        // itself.
         List<Condition> conditions = List.of(
-                new Condition.NotWrittenAfter(key, maxBaseTimestamp, Long.MAX_VALUE),
-                new Condition.NotWrittenAfter(key, Long.MAX_VALUE, maxRevision));
+                new Condition.NotWrittenAfter(key, Long.MAX_VALUE, maxRevision),
+                new Condition.NotWrittenAfter(key, maxBaseTimestamp, Long.MAX_VALUE));
+        // A partition tombstone also deletes fields that it does not name, so the conditions must cover the whole hash.
+        List<Step> steps = PartitionHeader.isTombstoneKey(key) ? List.of(new Step.DigestPartition(key)) : List.of();
+        var reader = new SessionState();
+        Consumer<TransactionOutcome> onOutcome = outcome -> {
+            if (!outcome.isApplied()) {
+                distrustCount();
+            }
+            if (outcome.falseConditionIndex() != 0) {
+                onDone.run();
+            } else if (isRepeated) {
+                checkVersion(
+                        reader,
+                        key,
+                        version -> version != null && version.timestamp() > maxBaseTimestamp,
+                        false,
+                        onDone);
+            } else {
+                hasPassed = false;
+                onDone.run();
+            }
+        };
+        Consumer<Failure> onFailure = failure -> {
+            distrustCount();
+            if (allowsPlainRead(failure)) {
+                Predicate<@Nullable Version> isSafe = version ->
+                        version == null || version.timestamp() > maxBaseTimestamp || version.revision() <= maxRevision;
+                checkVersion(new SessionState(), key, isSafe, true, onDone);
+            } else {
+                hasPassed = false;
+                onDone.run();
+            }
+        };
         execution
                 .getEngine()
-                .runTransaction(
-                        new SessionState(),
-                        new Transaction(conditions, List.of()),
-                        execution.handleWith(
-                                outcome -> {
-                                    hasPassed &= outcome.falseConditionIndex() != conditions.size() - 1;
-                                    onDone.run();
-                                },
-                                failure -> {
-                                    if (allowsPlainRead(failure)) {
-                                        checkVisibleVersion(key, maxBaseTimestamp, maxRevision, onDone);
-                                    } else {
-                                        hasPassed = false;
-                                        onDone.run();
-                                    }
-                                }));
+                .runTransaction(reader, new Transaction(conditions, steps), execution.handleWith(onOutcome, onFailure));
     }
 
-    private void checkVisibleVersion(Key key, long maxBaseTimestamp, long maxRevision, Runnable onDone) {
+    private void checkVersion(
+            SessionState reader, Key key, Predicate<@Nullable Version> isSafe, boolean passesUnread, Runnable onDone) {
         Consumer<ReadResult> onRow = row -> {
-            Version version = row.version();
-            hasPassed &= version == null || version.timestamp() > maxBaseTimestamp || version.revision() <= maxRevision;
+            hasPassed &= isSafe.test(row.version());
             onDone.run();
         };
-        execution.getEngine().getUncachedValue(new SessionState(), key, execution.handleWith(onRow, _ -> onDone.run()));
+        execution.getEngine().getUncachedValue(reader, key, execution.handleWith(onRow, _ -> {
+            hasPassed &= passesUnread;
+            onDone.run();
+        }));
+    }
+
+    private void distrustCount() {
+        CallTime callTime = execution.findCallTime();
+        if (callTime != null) {
+            callTime.setCountTrusted(false);
+        }
     }
 
     /** A key stays writable without a quorum for transactions, unless its client has closed and accepted no reply since. */

@@ -1,22 +1,33 @@
 package io.causalkv.resp;
 
 import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.model.Failure;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.wire.Fields;
+import io.causalkv.protocol.node.ClusterClock;
 import io.causalkv.server.security.Principal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One {@value #SYNTAX}. The reply is the new token and an array of the commands' replies, which ends with the first error.
+ *
+ * <p>{@code SESSION PREPARE} has the same arguments from the token on, and writes nothing. Its reply is a time for {@code AT}, and the
+ * counts that the call would return, or null.
  */
 final class SessionRun {
     private static final String SYNTAX =
             "SESSION RUN [AT time [REPEATED]] token[.token]... count argument... [count argument...]...";
 
     private static final int MAX_TOKEN_COUNT = 256;
+
+    /** It exceeds the time limit of a {@link FieldCounter}. */
+    private static final long DRY_RUN_TIMEOUT_MILLIS = 2000;
 
     /** The commands outside any session that neither read nor change the state of the connection. */
     private static final Set<String> STATELESS_NAMES = Set.of("PING", "ECHO", "TIME", "INFO");
@@ -43,8 +54,9 @@ final class SessionRun {
     /** Throws, before anything runs, if a count is invalid or a transaction has no end. */
     static SessionRun parseCall(ClientState client, List<byte[]> arguments) {
         var calls = new ArrayList<Call>();
-        CallTime callTime = parseCallTime(arguments);
-        int tokenIndex = callTime == null ? 2 : callTime.isRepeated() ? 5 : 4;
+        boolean isDryRun = Arguments.toName(arguments.get(1)).equals("PREPARE");
+        CallTime callTime = isDryRun ? new CallTime(0, null, CallTime.Attempt.DRY_RUN) : parseCallTime(arguments);
+        int tokenIndex = callTime == null || isDryRun ? 2 : callTime.isRepeated() ? 5 : 4;
         int countIndex = tokenIndex + 1;
         if (countIndex >= arguments.size()) {
             throw Fields.createMalformed("expected " + SYNTAX);
@@ -68,19 +80,20 @@ final class SessionRun {
         boolean isOneBlock = names.lastIndexOf("MULTI") == 0
                 && names.indexOf("EXEC") == names.size() - 1
                 && !names.contains("DISCARD");
-        if (callTime != null && callTime.isRepeated() && calls.size() > 1 && !isOneBlock) {
-            throw Fields.createMalformed("REPEATED allows only one command, or one MULTI with its EXEC");
+        if (callTime != null && (callTime.isRepeated() || isDryRun) && calls.size() > 1 && !isOneBlock) {
+            throw Fields.createMalformed(
+                    (isDryRun ? "PREPARE" : "REPEATED") + " allows only one command, or one MULTI with its EXEC");
         }
         return new SessionRun(client, splitTokens(arguments.get(tokenIndex)), callTime, calls);
     }
 
     /** No token is as short as the keywords. */
     private static @Nullable CallTime parseCallTime(List<byte[]> arguments) {
-        return Arguments.toName(arguments.get(2)).equals("AT")
-                ? new CallTime(
-                        Arguments.parseInteger(arguments.get(3), "the time of SESSION RUN AT is not an integer"),
-                        Arguments.toName(arguments.get(4)).equals("REPEATED"))
-                : null;
+        if (!Arguments.toName(arguments.get(2)).equals("AT")) {
+            return null;
+        }
+        boolean isRepeated = Arguments.toName(arguments.get(4)).equals("REPEATED");
+        return CallTime.parseTime(arguments.get(3), isRepeated ? CallTime.Attempt.REPEATED : CallTime.Attempt.FIRST);
     }
 
     private static List<byte[]> splitTokens(byte[] text) {
@@ -122,7 +135,12 @@ final class SessionRun {
             return;
         }
         CallTime time = callTime;
-        if (time == null || time.isInRange(run.getEngine().getClusterTimeMicros())) {
+        // An EXEC would end the connection's WATCH, under which it is a transaction anyway.
+        if (isDryRun() && (!Repetitions.hasCount(calls) || client.findWatch() != null)) {
+            finishDryRun(run);
+        } else if (time == null
+                || time.isDryRun()
+                || time.isInRange(run.getEngine().getClusterTimeMicros())) {
             advanceRun(run, slot);
         } else {
             // The engine's time may be old or unknown.
@@ -142,16 +160,31 @@ final class SessionRun {
         slot.declarePairReply();
         while (replies.size() == startedCount && startedCount < calls.size() && !hasFailed()) {
             Call call = calls.get(startedCount++);
+            CallTime time = callTime == null ? null : callTime.advanceTime(startedCount - 1);
+            boolean isLast = startedCount == calls.size();
+            CallTime repeatedTime =
+                    isLast && time != null && time.isRepeated() && Repetitions.mayWrite(calls) ? time : null;
             var execution = new Execution(client, principal, session, slot, reply -> {
-                replies.add(reply);
+                replies.add(repeatedTime == null ? reply : Repetitions.convertReply(calls, repeatedTime, reply));
                 run.runStep(() -> advanceRun(run, slot));
             });
             execution.inheritInputTime(run);
-            execution.setCallTime(callTime == null ? null : callTime.advanceTime(startedCount - 1));
-            execution.runStep(() -> startCall(call, execution));
+            execution.setCallTime(time);
+            if (isLast && isDryRun()) {
+                execution.limitDuration(DRY_RUN_TIMEOUT_MILLIS);
+            }
+            execution.runStep(() -> {
+                if (repeatedTime == null) {
+                    startCall(call, execution);
+                } else {
+                    repeatCall(call, execution, repeatedTime);
+                }
+            });
         }
         advancing = false;
-        if (replies.size() == startedCount) {
+        if (replies.size() == startedCount && isDryRun()) {
+            finishDryRun(run);
+        } else if (replies.size() == startedCount) {
             // The token is the only record of the commands that have run, so it is returned even if it stays too long.
             run.getEngine()
                     .compactSession(
@@ -163,6 +196,45 @@ final class SessionRun {
     private void finishRun(Execution run, SessionState finalState) {
         RespValue token = client.getServer().encodeToken(principal, finalState);
         run.finishWith(RespValue.ofArray(List.of(token, RespValue.ofArray(replies))));
+    }
+
+    /** The time is taken last, so that the write replaces every version that was counted. */
+    private void finishDryRun(Execution run) {
+        RespValue counts = replies.isEmpty() || hasFailed() ? new RespValue.Bulk(null) : replies.getLast();
+        // A node of release 0.4.0 could not parse the offset of a repetition.
+        boolean hasLevel6 = FeatureLevels.hasLevel6(run.getServer().getMap());
+        long minTimeMicros = Math.max(run.getEngine().getClusterTimeMicros(), session.getMaxTimestamp() + 1);
+        run.queryProtocol(
+                protocol -> {
+                    ClusterClock clock = protocol.getClock();
+                    return clock.isEstablished()
+                            ? Optional.of(new CallTime(
+                                    Math.max(clock.getTimeMicros(), minTimeMicros),
+                                    hasLevel6 ? clock.getWallOffsetMicros() : null,
+                                    CallTime.Attempt.FIRST))
+                            : Optional.<CallTime>empty();
+                },
+                time -> run.finishWith(
+                        time.isPresent()
+                                ? RespValue.ofArray(
+                                        List.of(RespValue.ofText(time.get().formatTime()), counts))
+                                : RespErrors.createError(
+                                        ErrorCode.ISOLATED, "the node does not know the cluster time yet")));
+    }
+
+    private boolean isDryRun() {
+        return callTime != null && callTime.isDryRun();
+    }
+
+    private void repeatCall(Call call, Execution execution, CallTime time) {
+        execution.recordPossibleWrite();
+        Failure refusal = Repetitions.findRefusal(calls, time);
+        if (refusal != null) {
+            execution.finishWithFailure(refusal);
+            return;
+        }
+        time.setCountTrusted(!time.isPrepared() && Repetitions.hasCount(calls));
+        startCall(call, execution);
     }
 
     private boolean hasFailed() {

@@ -2,6 +2,7 @@ package io.causalkv.resp;
 
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Failure;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
@@ -77,7 +78,9 @@ final class TransactionSender {
     }
 
     private void attemptTransactionAt(CallTime callTime) {
-        if (callTime.isRepeated()) {
+        if (callTime.isDryRun()) {
+            onFailure.accept(new Failure(ErrorCode.INVALID_REQUEST, "SESSION PREPARE runs no transaction"));
+        } else if (callTime.isRepeated()) {
             execution.recordPossibleWrite();
             onFailure.accept(CallTime.NOT_REPEATABLE);
         } else if (overwritesItems()) {

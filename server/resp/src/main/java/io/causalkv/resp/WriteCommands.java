@@ -20,9 +20,13 @@ final class WriteCommands {
                 WritePlans.planSet(arguments, time).runPlan(execution, List.of(), execution::finishWith);
                 return;
             }
-            Expiration expiration = options.computeExpiration(time.wallOffsetMicros());
+            // All attempts of a call must write the same put.
+            CallTime callTime = execution.findCallTime();
+            Expiration expiration = options.computeExpiration(
+                    callTime == null ? time.wallOffsetMicros() : callTime.selectWallOffset(time.wallOffsetMicros()));
             Key key = RedisKeys.toStringKey(arguments.get(1));
-            boolean hasPassed = options.hasUnixTime()
+            boolean hasPassed = callTime == null
+                    && options.hasUnixTime()
                     && expiration.micros() <= execution.getEngine().getClusterTimeMicros();
             applyMutations(
                     execution,

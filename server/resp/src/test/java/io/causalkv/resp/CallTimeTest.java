@@ -123,6 +123,82 @@ class CallTimeTest {
     }
 
     @Test
+    void neverRepeatsAScriptWithAKey() throws IOException {
+        String script = "return(redis.call('GETDEL',KEYS[1]))";
+        String readOnlyIfSold = "EVAL if(redis.call('GET',KEYS[1]))then\t" + script + "end\treturn(0) 1 timed/stock";
+        client.runLine("SET timed/stock 1");
+        String options = "AT " + readTime();
+        assertThat(getReplies(runCall(client, options, "", readOnlyIfSold))).isEqualTo("1");
+
+        assertThat(getReplies(runCall(otherSiteClient, options + " REPEATED", "", readOnlyIfSold)))
+                .startsWith("-TIMEOUT (retryable, indeterminate)");
+        assertThat(getReplies(runCall(otherSiteClient, options + " REPEATED", "", "EVAL return(7) 0")))
+                .isEqualTo(":7");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SET timed/count1 1, DEL timed/count1, :1",
+        "HSET timed/count2 a 1, HDEL timed/count2 a, :1",
+        "HSET timed/count3 a 1, HSET timed/count3 a 2 b 2, :1",
+        "HSET timed/count4 a 1, MULTI;HDEL timed/count4 a;HSET timed/count4 b 1 c 1;EXEC, '[:1, :2]'"
+    })
+    void countsARepeatedWriteOnlyIfItsFirstAttemptIsAbsent(String setup, String write, String expected)
+            throws IOException {
+        String token = getToken(runCall(client, "", "", setup));
+        assertThat(prepareCall(token, write)).endsWith(", " + expected + "]");
+        String options = "AT " + readTime() + " REPEATED";
+
+        assertThat(getReplies(runCall(client, options, token, write))).endsWith(expected);
+        assertThat(getReplies(runCall(otherSiteClient, options, token, write)))
+                .contains("-COUNT_UNKNOWN (permanent, indeterminate)");
+    }
+
+    @Test
+    void writesNothingInADryRun() throws IOException {
+        String token = getToken(runCall(client, "", "", "HSET timed/dry a 1"));
+
+        for (String write : List.of("INCR timed/dry", "SET timed/dry 1", "MULTI;DEL timed/dry;INCR timed/dry;EXEC")) {
+            assertThat(prepareCall(token, write)).matches("\\[\\d+:-?\\d+, nil]");
+        }
+        assertThat(prepareCall(token, "DEL timed/dry")).endsWith(", :1]");
+
+        assertThat(getReplies(runCall(client, "", token, "MULTI;GET timed/dry;HGET timed/dry a;EXEC")))
+                .endsWith("[nil, 1]");
+    }
+
+    /** The expiry has passed by the call's wall offset, and not by that of the nodes. */
+    @Test
+    void appliesARepeatedWriteWithAUnixTimeOnce() throws Exception {
+        for (int index = 0; index < 8; index++) {
+            String key = "timed/unix" + index;
+            long timeMicros = readTime();
+            String write = "SET " + key + " 10 PXAT " + (timeMicros / 1000 + 3_600_000);
+            String options = "AT " + timeMicros + ":-7200000000";
+            runCall(client, options, "", write);
+            assertThat(client.runLine("INCR " + key)).isEqualTo(":1");
+
+            assertThat(getReplies(runCall(otherSiteClient, options + " REPEATED", "", write)))
+                    .isEqualTo("+OK");
+            assertThat(getReplies(runCall(otherSiteClient, "AT " + timeMicros + " REPEATED", "", write)))
+                    .startsWith("-TIMEOUT (retryable, indeterminate) EXAT and PXAT");
+            assertThat(client.runLine("INCR " + key)).isEqualTo(":2");
+        }
+    }
+
+    @Test
+    void refusesALateRepetitionOfAFieldThatATransactionHasWritten() throws IOException {
+        long timeMicros = readTime() - 10_000_000;
+        runCall(client, "AT " + (timeMicros - 1), "", "HSET timed/late count 1");
+        runCall(client, "", "", "HSET timed/late other 1;EXPIRE timed/late 3600");
+        assertThat(client.runLine("HINCRBY timed/late count 10")).isEqualTo(":11");
+
+        assertThat(getReplies(runCall(client, "AT " + timeMicros + " REPEATED", "", "HMSET timed/late count 0")))
+                .startsWith("-VERSION_EXPIRED (retryable, indeterminate)");
+        assertThat(client.runLine("HINCRBY timed/late count 1")).isEqualTo(":12");
+    }
+
+    @Test
     void refusesAnInvalidCall() throws IOException {
         long timeMicros = readTime();
         String token = getToken(runCall(client, "", "", "PING"));
@@ -131,6 +207,10 @@ class CallTimeTest {
                 .startsWith("-VERSION_EXPIRED");
         assertThat(runCall(client, "AT " + Long.MIN_VALUE, "", "PING")).startsWith("-VERSION_EXPIRED");
         assertThat(runCall(client, "AT " + Long.MAX_VALUE, "", "PING")).startsWith("-VERSION_AHEAD");
+        assertThat(runCall(client, "AT " + timeMicros + ":", "", "PING")).contains("wall offset");
+        assertThat(runCall(client, "AT " + timeMicros + ":" + Long.MAX_VALUE, "", "PING"))
+                .contains("wall offset");
+        assertThat(prepareCall("", "DEL a;DEL b")).contains("only one command");
         assertThat(runCall(client, "AT now", "", "PING")).contains("is not an integer");
         assertThat(runCall(client, "AT " + timeMicros + " REPEATED", "", "GET a;SET b 1"))
                 .contains("only one command");
@@ -144,11 +224,19 @@ class CallTimeTest {
         return Long.parseLong(client.runLine("SESSION TIME").substring(1));
     }
 
-    /** {@code commands} are separated by semicolons. */
+    private String prepareCall(String token, String commands) throws IOException {
+        return sendCall(client, "SESSION PREPARE", token, commands);
+    }
+
     private static String runCall(RawClient connection, String options, String token, String commands)
             throws IOException {
-        var arguments =
-                new ArrayList<>(List.of(("SESSION RUN " + options).strip().split(" ", -1)));
+        return sendCall(connection, ("SESSION RUN " + options).strip(), token, commands);
+    }
+
+    /** {@code commands} are separated by semicolons. */
+    private static String sendCall(RawClient connection, String prefix, String token, String commands)
+            throws IOException {
+        var arguments = new ArrayList<>(List.of(prefix.split(" ", -1)));
         arguments.add(token);
         for (String command : commands.split(";", -1)) {
             List<String> words = List.of(command.split(" ", -1));

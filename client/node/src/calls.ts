@@ -1,0 +1,27 @@
+import type { RedisArgument } from "redis";
+
+export type Command = readonly RedisArgument[];
+
+const READ_NAMES = new Set(
+  `GET MGET GETRANGE STRLEN HGET HMGET HGETALL HKEYS HVALS HLEN HEXISTS HSTRLEN HSCAN HRANGE EXISTS TOUCH TYPE KEYS SCAN
+  TTL PTTL EXPIRETIME PEXPIRETIME FEED PING ECHO TIME INFO SESSION MULTI EXEC`.split(/\s+/),
+);
+
+const MAX_KEY_BYTES = 1024;
+
+export function mayWrite(commands: Command[]): boolean {
+  return commands.some((command) => !READ_NAMES.has(String(command[0]).toUpperCase()));
+}
+
+/** Returns the arguments of SESSION RUN from the token on. */
+export function listArguments(tokens: string[], commands: Command[]): RedisArgument[] {
+  return [tokens.join("."), ...commands.flatMap((command) => [String(command.length), ...command])];
+}
+
+/** As `listArguments`, with empty text for each argument that is too long for a key. No count depends on a value. */
+export function listPrepareArguments(tokens: string[], commands: Command[]): RedisArgument[] {
+  return listArguments(
+    tokens,
+    commands.map((command) => command.map((argument) => (argument.length > MAX_KEY_BYTES ? "" : argument))),
+  );
+}
