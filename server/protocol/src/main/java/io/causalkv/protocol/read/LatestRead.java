@@ -60,7 +60,7 @@ public final class LatestRead {
         this.replica = replica;
         this.scope = provesAbsence ? new ReadScope(scope.keys(), true) : scope;
         // An absent key may have been deleted by any purged tombstone.
-        settledPosition = replica.getPurgeHorizon();
+        settledPosition = Math.max(replica.getPurgeHorizon(), loader.getMaxSkippedPosition());
         long byteCount = 0;
         for (Key key : scope.isWholePartition() ? listAllKeys(loader) : scope.keys()) {
             Versioned state = observeKey(key, loader.findRow(key));

@@ -14,6 +14,7 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.model.ReadScope;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.state.HoldTable;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.RowWatchers;
 import io.causalkv.protocol.state.UnsettledWrite;
@@ -65,6 +66,7 @@ public final class PartitionLoader implements RowWatchers.Watcher {
     private int searchCount;
     private int readCount;
     private long byteCount;
+    private long maxSkippedPosition;
 
     /** The size of {@link #rows}, as {@link Limits#checkTransactionReadSize} counts it. */
     private long itemByteCount;
@@ -270,7 +272,7 @@ public final class PartitionLoader implements RowWatchers.Watcher {
             nextPageStart = null;
             node.host().store().scanRows(new KeyRange(pageStart, null), Limits.MAX_SCAN_ITEMS, page -> {
                 if (demand.equals(partitionDemand)) {
-                    page.rows().forEach(this::mergeRow);
+                    mergePage(page);
                     nextPageStart = page.nextKey();
                     demand.isLoaded = nextPageStart == null;
                 }
@@ -289,6 +291,11 @@ public final class PartitionLoader implements RowWatchers.Watcher {
         search = null;
         rows.clear();
         addBytes(-byteCount);
+    }
+
+    /** Returns the highest position of the tombstones that were not loaded, on which an absent key may depend. */
+    long getMaxSkippedPosition() {
+        return maxSkippedPosition;
     }
 
     /** Returns the keys of all loaded rows. */
@@ -341,6 +348,22 @@ public final class PartitionLoader implements RowWatchers.Watcher {
             mergeRow(row);
         }
         demand.isLoaded = true;
+    }
+
+    /** A tombstone that only a change feed or a backup keeps counts as purged, so that it counts toward no limit. */
+    private void mergePage(VersionStore.RowPage page) {
+        long purgeablePosition = HoldTable.limitHorizon(
+                replica.getCommonSettledPosition(), node.state().getHolds().listHolds());
+        for (Row row : page.rows()) {
+            if (row.isTombstone()
+                    && row.position() <= purgeablePosition
+                    && row.residualDots().isEmpty()
+                    && PartitionHeader.isFieldKey(row.key())) {
+                maxSkippedPosition = Math.max(maxSkippedPosition, row.position());
+            } else {
+                mergeRow(row);
+            }
+        }
     }
 
     private void mergeRow(Row row) {

@@ -2,11 +2,17 @@ package io.causalkv.simulator.atomicity;
 
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static io.causalkv.simulator.support.TransactionCluster.KEY;
 import static io.causalkv.simulator.support.TransactionCluster.assertRefusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
@@ -14,6 +20,7 @@ import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.support.HashCluster;
 import io.causalkv.simulator.support.ScriptedCluster;
 import io.causalkv.simulator.support.TransactionCluster;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +70,21 @@ final class EmptiedHashTest {
         hash.cluster.runFor(5 * SECOND);
 
         assertThat(hash.readHash(2, context)).containsExactly("new");
+    }
+
+    @Test
+    void repeatedDeletionSparesLaterResult() {
+        Context context = hash.putFields(1, Context.EMPTY, "old");
+        Request.Write deletion = hash.createWrite(context, List.of(), List.of(KEY, HashCluster.TOMBSTONE_KEY));
+        hash.cluster.sendWrite(1, deletion);
+        Key counter = HashCluster.toField("counter");
+        hash.cluster.runTransaction(0, Transaction.of(new Step.Add(counter, 1)));
+
+        var items = new ArrayList<>(deletion.items());
+        items.add(1, new WriteItem(counter, deletion.version(), null, Versioned.NO_EXPIRY));
+        hash.cluster.sendWrite(2, new Request.Write(0, items, context, false));
+
+        hash.cluster.assertValueEverywhere(counter, "1");
     }
 
     @Test

@@ -7,14 +7,18 @@ import static io.causalkv.simulator.support.HashCluster.listNames;
 import static io.causalkv.simulator.support.HashCluster.toField;
 import static io.causalkv.simulator.support.TransactionCluster.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
+import io.causalkv.core.PartitionTombstoneKeys;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.ReadValidity;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.PartitionSlice;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
@@ -154,16 +158,41 @@ final class PartitionMaskReadTest {
     }
 
     @Test
-    void masksNothingBelowLevel6() {
+    void masksTheRowsOfLevel5OnlyAfterTheUpgrade() {
         ClusterMap map = ScriptedCluster.MAP;
         hash = new HashCluster(new TransactionCluster(
                 map.withProperties(map.getProperties().withFeatureLevel(5)), ProtocolConfig.DEFAULT));
-        hash.setExpiry(hash.putFields(1, Context.EMPTY, "a"), getTime() + 2 * SECOND);
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "a"), getTime() + 2 * SECOND);
         hash.cluster.runFor(4 * SECOND);
 
         assertThat(hash.getField(1, Context.EMPTY, "a", ReadMode.LATEST).value())
                 .isNotNull();
         assertThat(hash.readHash(1, Context.EMPTY)).hasSize(2).startsWith("a");
+
+        // The result has a timestamp below that of the old partition tombstone, which must not mask it.
+        Key oldTombstoneKey = PartitionTombstoneKeys.createKey(KEY);
+        context = hash.cluster.sendWrite(1, hash.createWrite(context, List.of(), List.of(KEY, oldTombstoneKey)));
+        hash.cluster.runTransaction(0, Transaction.of(new Step.Add(toField("counter"), 1)));
+        long expiry = getTime() + 5 * SECOND;
+        context = hash.setExpiry(context, expiry);
+        ClusterMap current = hash.cluster.nodes.getMap();
+        ClusterMap upgraded = current.createSuccessor(
+                        current.getSites(),
+                        current.getNodes(),
+                        current.getKeyspaces(),
+                        current.getShards(),
+                        current.getRings())
+                .withProperties(current.getProperties().withFeatureLevel(6));
+        hash.cluster.nodes.commitMap(upgraded);
+        hash.cluster.nodes.getNode(0).runAction(protocol -> protocol.installMap(upgraded));
+        hash.cluster.runFor(2 * SECOND);
+
+        assertThat(hash.scanPage(1, context, ALL_ITEMS, 10, ScanMode.FIRST_FIELD)
+                        .items())
+                .extracting(Reply.Item::sortKey, Reply.Item::expiry)
+                .containsExactly(tuple(toField("counter").getSortKey(), expiry));
+        hash.cluster.runFor(4 * SECOND);
+        assertThat(hash.readHash(1, context)).isEmpty();
     }
 
     private long getTime() {

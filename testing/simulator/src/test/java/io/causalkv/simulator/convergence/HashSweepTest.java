@@ -9,8 +9,11 @@ import static io.causalkv.simulator.support.TransactionCluster.PURGE_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.Limits;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.LogRecord;
@@ -72,10 +75,7 @@ final class HashSweepTest {
 
     @Test
     void backupHoldDelaysNoSweep() {
-        var hold = new LogRecord.BackupHold(1, getTime(), Long.MAX_VALUE / 2, getTime());
-        for (SimulatedNode node : hash.cluster.nodes.getNodes()) {
-            node.runAction(protocol -> protocol.getExports().changeHold(hold, () -> {}));
-        }
+        holdTombstones();
         hash.setExpiry(hash.putFields(1, Context.EMPTY, "a"), getTime() + SECOND);
 
         SimulatedSweeper.startSweeps(hash.cluster);
@@ -100,6 +100,33 @@ final class HashSweepTest {
         assertThat(survivor.findRow(HEADER_KEY)).matches(row -> !row.isTombstone());
         hash.cluster.runFor(3 * PURGE_MICROS);
         assertStoredKeys();
+    }
+
+    @Test
+    void retainedTombstonesCountTowardNoLimitOfTransaction() {
+        holdTombstones();
+        for (int offset = 0; offset <= Limits.MAX_TRANSACTION_READ_ITEMS; offset += 1000) {
+            List<Key> keys = IntStream.range(offset, offset + 1000)
+                    .mapToObj(number -> toField("deleted" + number))
+                    .toList();
+            hash.cluster.sendWrite(1, hash.createWrite(Context.EMPTY, List.of(), keys));
+        }
+        hash.putFields(1, Context.EMPTY, "a");
+        hash.cluster.runFor(PURGE_MICROS);
+
+        assertThat(hash.cluster.nodes.getNode(0).getRows()).hasSizeGreaterThan(Limits.MAX_TRANSACTION_READ_ITEMS);
+        assertThat(hash.cluster
+                        .runTransaction(0, Transaction.of(new Step.ReadPartition(KEY, true)))
+                        .getLastResult()
+                        .number())
+                .isEqualTo(1);
+    }
+
+    private void holdTombstones() {
+        var hold = new LogRecord.BackupHold(1, getTime(), Long.MAX_VALUE / 2, getTime());
+        for (SimulatedNode node : hash.cluster.nodes.getNodes()) {
+            node.runAction(protocol -> protocol.getExports().changeHold(hold, () -> {}));
+        }
     }
 
     private void assertStoredKeys(Key... expectedKeys) {
