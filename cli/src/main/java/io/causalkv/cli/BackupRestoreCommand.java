@@ -97,12 +97,15 @@ final class BackupRestoreCommand implements Callable<Integer> {
             return restoreLostShards((restorer, sources) ->
                     restorer.restoreShards(repository, summary, acceptsLoss, sources, merge.allowsOutdatedSources()));
         }
-        runOnTarget(target -> {
-            new RepositoryRestorer(target, repository, summary, keyspaces).restoreBackup(resume);
-            return summary;
+        BackupSummary restored = runOnTarget(target -> {
+            // A schedule may have added backups since the restore began.
+            BackupSummary selected =
+                    resume && number == null ? RepositoryRestorer.findResumedBackup(target, repository) : summary;
+            new RepositoryRestorer(target, repository, selected, keyspaces).restoreBackup(resume);
+            return selected;
         });
         return BackupText.printSummary(
-                output, keyspaces.isEmpty() ? "Restored" : "Restored " + keyspaces + " from", summary);
+                output, keyspaces.isEmpty() ? "Restored" : "Restored " + keyspaces + " from", restored);
     }
 
     private int restoreLostShards(LostShardAction action) throws IOException {

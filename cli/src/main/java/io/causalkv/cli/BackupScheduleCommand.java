@@ -54,6 +54,9 @@ final class BackupScheduleCommand implements Callable<Integer> {
 
     private long backupCount;
 
+    /** The {@code backupCount} from which each backup is followed by a prune, until one succeeds. */
+    private long nextPruneCount;
+
     @Override
     public Integer call() throws InterruptedException {
         if (interval.isZero() || interval.compareTo(run.getRetention()) >= 0) {
@@ -105,9 +108,10 @@ final class BackupScheduleCommand implements Callable<Integer> {
             progress.close();
             BackupText.printSummary(output, "Saved", backup);
         }
-        if (backupCount++ % BACKUPS_PER_PRUNE == 0 && prunes) {
+        if (++backupCount >= nextPruneCount && prunes) {
             output.printProgress(
                     BackupText.describePruning("Deleted", prune.pruneBackups(repository, Progress.IGNORED, false)));
+            nextPruneCount = backupCount + BACKUPS_PER_PRUNE;
         }
     }
 }

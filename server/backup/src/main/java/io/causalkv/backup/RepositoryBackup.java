@@ -93,6 +93,10 @@ public record RepositoryBackup(
             BackupSummary summary = repository.commitBackup(number, result.contents(), result.cut());
             hold.advanceHolds(result.contents(), summary.cutPosition());
             return summary;
+        } catch (Repository.SupersededException e) {
+            BackupSummary newest = repository.findBackup(null);
+            hold.advanceHolds(repository.readContents(newest), newest.cutPosition());
+            throw e;
         } catch (IOException | RuntimeException e) {
             base = destination.savedDraft != null ? destination.savedDraft : base;
             if (base == null) {
@@ -124,8 +128,7 @@ public record RepositoryBackup(
         return new BackupContents(earlier.map(), chain, earlier.segments(), routes, regionalUrls);
     }
 
-    private static Set<Integer> listShardsToRescan(
-            BackupContents earlier, Routes routes, Map<String, String> regionalUrls) {
+    static Set<Integer> listShardsToRescan(BackupContents earlier, Routes routes, Map<String, String> regionalUrls) {
         var shardIds = new TreeSet<Integer>();
         var sizesByShardId = new HashMap<Integer, ShardSize>();
         for (BackupContents.UsedSegment used : earlier.listUsedSegments()) {
@@ -134,11 +137,15 @@ public record RepositoryBackup(
                     .forEach(id -> sizesByShardId
                             .computeIfAbsent(id, _ -> new ShardSize())
                             .addSegment(segment));
-            // The backup must not depend on rows that a new restriction or URL has left in the wrong store.
-            if (segment.homesByKeyspace().keySet().stream()
-                    .anyMatch(keyspace -> !Objects.equals(
-                            regionalUrls.get(routes.findRegion(keyspace)),
-                            earlier.regionalUrls().get(earlier.routes().findRegion(keyspace))))) {
+            // The backup must not depend on rows that a new restriction or URL has left in the wrong store. A file
+            // names its
+            // region, so it would also follow a later change of that region's URL.
+            if (segment.homesByKeyspace().keySet().stream().anyMatch(keyspace -> {
+                String region = routes.findRegion(keyspace);
+                return !region.equals(earlier.routes().findRegion(keyspace))
+                        || !Objects.equals(
+                                regionalUrls.get(region), earlier.regionalUrls().get(region));
+            })) {
                 shardIds.addAll(used.shardIds());
             }
         }

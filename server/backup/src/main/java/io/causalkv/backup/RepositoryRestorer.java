@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -70,7 +71,7 @@ public final class RepositoryRestorer {
     /** Returns when every replica has its rows durably. With {@code resume}, it continues a restore of the same rows. */
     public void restoreBackup(boolean resume) throws IOException {
         checkCompatible();
-        String restoreId = backup.clusterId() + "." + backup.cutPosition() + ".r"
+        String restoreId = formatIdPrefix(backup)
                 + (keyspaces.isEmpty()
                         ? ""
                         : HexFormat.of().toHexDigits(keyspaces.toString().hashCode()));
@@ -98,6 +99,29 @@ public final class RepositoryRestorer {
                 throw new IOException("no node has recorded the end of the restore; run it again with --resume");
             }
         }
+    }
+
+    /** Returns the backup of the cluster's unfinished restore if {@code repository} has it, and otherwise the newest. */
+    public static BackupSummary findResumedBackup(LoadTarget target, Repository repository) throws IOException {
+        BackupSummary newest = repository.findBackup(null);
+        Optional<PurgeHold> restore;
+        try (ClusterHolds holds = target.connectToHolds()) {
+            restore = holds.listHolds().stream()
+                    .filter(hold -> hold.isIngestion() && hold.isActive())
+                    .findFirst();
+        }
+        for (long number :
+                restore.isEmpty() ? List.<Long>of() : repository.listNumbers().reversed()) {
+            BackupSummary backup = repository.readSummary(number);
+            if (restore.get().name().contains(formatIdPrefix(backup))) {
+                return backup;
+            }
+        }
+        return newest;
+    }
+
+    private static String formatIdPrefix(BackupSummary backup) {
+        return backup.clusterId() + "." + backup.cutPosition() + ".r";
     }
 
     private void checkCompatible() {

@@ -1,10 +1,13 @@
 package io.causalkv.backup;
 
 import static io.causalkv.backup.BackupFixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.causalkv.backup.hold.ClusterHolds;
+import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.backup.repository.BackupContents;
 import io.causalkv.backup.repository.BackupSummary;
 import io.causalkv.backup.repository.Repository;
@@ -21,6 +24,7 @@ import io.causalkv.protocol.backup.BackupChain;
 import io.causalkv.protocol.backup.BackupRun;
 import io.causalkv.protocol.backup.ExportException;
 import io.causalkv.protocol.backup.ExportRequest;
+import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.server.admin.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,23 +103,26 @@ class RepositoryFailureTest {
     }
 
     @Test
+    void resumesTheBackupOfTheUnfinishedRestoreAndNotTheNewest() throws IOException {
+        LoadTarget target = BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED);
+        try (Repository repository = BackupFixtures.openRepository(directory);
+                ClusterHolds holds = target.connectToHolds()) {
+            BackupSummary first = commitForeignBackup(repository, 1, 1000);
+            commitForeignBackup(repository, 2, 2000);
+            PurgeHold hold = holds.publishHold(PurgeHold.createIngestion(
+                    "backup." + first.clusterId() + ".1000.r.0", "", holds.findTimestampBefore(System.nanoTime())));
+            BackupSummary resumed = RepositoryRestorer.findResumedBackup(target, repository);
+            holds.cancelHold(hold);
+
+            assertThat(resumed).isEqualTo(first);
+        }
+    }
+
+    @Test
     void refusesToRestoreABackupFromTheFuture() throws IOException {
-        ClusterMap map = cluster.getMap();
-        var otherMap = new ClusterMap(
-                ~map.getClusterId(),
-                0,
-                map.getSites(),
-                map.getNodes(),
-                map.getKeyspaces(),
-                map.getShards(),
-                map.getRings());
         try (Repository repository = BackupFixtures.openRepository(directory)) {
-            repository.initializeStores(otherMap.getClusterId());
-            BackupSummary backup = repository.commitBackup(
-                    1,
-                    new BackupContents(
-                            otherMap, BackupChain.EMPTY.followMap(otherMap), List.of(), Routes.MAIN_STORE, Map.of()),
-                    new BackupRun.Cut(tasks.fetchView().timeMicros() + 3_600_000_000L, List.of()));
+            BackupSummary backup =
+                    commitForeignBackup(repository, 1, tasks.fetchView().timeMicros() + 3_600_000_000L);
             var restorer = new RepositoryRestorer(
                     BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED),
                     repository,
@@ -126,5 +133,54 @@ class RepositoryFailureTest {
                     .isThrownBy(() -> restorer.restoreBackup(false))
                     .withMessageContaining("ahead of this cluster's");
         }
+    }
+
+    /** A cluster that has returned to an earlier map would silently omit those rows. */
+    @Test
+    void refusesToFillLostShardsFromABackupWithAHomeThatTheClusterLacks() throws IOException {
+        ClusterMap map = cluster.getMap();
+        BackupChain chain = BackupChain.EMPTY.followMap(map);
+        var segment = new Segment(
+                Segment.createName(1),
+                0,
+                1,
+                chain.shards().getFirst().generation(),
+                false,
+                1,
+                1,
+                1,
+                1,
+                Map.of("carts", Set.of("added")));
+        var restorer = new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED));
+        try (Repository repository = BackupFixtures.openRepository(directory)) {
+            BackupSummary backup = repository.commitBackup(
+                    1,
+                    new BackupContents(map, chain, List.of(segment), Routes.MAIN_STORE, Map.of()),
+                    new BackupRun.Cut(1, List.of()));
+
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> restorer.restoreShards(repository, backup, true, List.of(), false))
+                    .withMessageEndingWith("not sites of this cluster: added");
+        }
+    }
+
+    /** Commits an empty backup of another cluster. */
+    private static BackupSummary commitForeignBackup(Repository repository, long number, long cutPosition)
+            throws IOException {
+        ClusterMap map = cluster.getMap();
+        var otherMap = new ClusterMap(
+                ~map.getClusterId(),
+                0,
+                map.getSites(),
+                map.getNodes(),
+                map.getKeyspaces(),
+                map.getShards(),
+                map.getRings());
+        repository.initializeStores(otherMap.getClusterId());
+        return repository.commitBackup(
+                number,
+                new BackupContents(
+                        otherMap, BackupChain.EMPTY.followMap(otherMap), List.of(), Routes.MAIN_STORE, Map.of()),
+                new BackupRun.Cut(cutPosition, List.of()));
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Shard;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.NodeAllocator;
 import java.util.Arrays;
@@ -15,6 +16,19 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class ShardOverlapsTest {
+    @Test
+    void selectsEveryShardOfABackupThatHasKeysOfALostShard() {
+        ClusterMap map =
+                NodeAllocator.allocateNodes(TopologyReader.parseText("test", "sites: {a: {}, b: {}, c: {}}"), 3);
+        ClusterMap backupMap =
+                NodeAllocator.allocateNodes(TopologyReader.parseText("test", "sites: {a: {}, b: {}, c: {}, d: {}}"), 4);
+
+        assertThat(backupMap.getShards())
+                .hasSizeGreaterThan(1)
+                .map(Shard::id)
+                .allMatch(LostShardRestorer.selectBackupShards(backupMap, map, List.of(0))::test);
+    }
+
     @Test
     void findsThePairsOfShardsThatShareAKey() {
         ClusterMap source = createMap("sites: {a: {}, b: {}, c: {}, d: {}}\nkeyspaces: {carts: {replicas: 4}}", 12);

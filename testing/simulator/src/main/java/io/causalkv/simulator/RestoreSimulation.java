@@ -153,6 +153,11 @@ final class RestoreSimulation {
     private void writeRestoredKeys() {
         Workload workload = startWorkload(random.drawSample(restoredKeys, restoredKeys.size() / 2 + 1));
         recordVolume();
+        if (random.nextBoolean()) {
+            // Their old disks may be from before the restore.
+            scenario.faults().forEach(testbed.faults()::scheduleFault);
+            events.runFor(scenario.getHealMicros());
+        }
         events.runFor(random.drawBetween(1, 2 * SECOND));
         workload.stopUsers();
         awaitNoDefect(() -> Optional.of("an operation has not ended").filter(_ -> !workload.isIdle()));

@@ -47,6 +47,15 @@ public final class Repository implements AutoCloseable {
      */
     public record Draft(boolean full, BackupContents contents) {}
 
+    /** Another command has completed the same backup, or a later one. */
+    public static final class SupersededException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        SupersededException(String message) {
+            super(message);
+        }
+    }
+
     private final Map<String, ObjectStore> storesByUrl = new TreeMap<>();
     private final Duration retryTimeout;
     private RepositoryAddress address;
@@ -226,8 +235,8 @@ public final class Repository implements AutoCloseable {
                 Segment.createName(number) + "/contents" + SUFFIX);
         store.putObject(summary.contentsName(), BackupJson.encodeObject(contents));
         if (!tryPutSummary(store, number, BackupJson.encodeObject(summary))) {
-            throw new IOException("another command has completed backup " + number + " of " + describeRepository()
-                    + ", or a later one, meanwhile, so this one is discarded");
+            throw new SupersededException("another command has completed backup " + number + " of "
+                    + describeRepository() + ", or a later one, meanwhile, so this one is discarded");
         }
         return summary;
     }
