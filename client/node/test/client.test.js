@@ -150,14 +150,14 @@ test("a write has no time from before its call", async (context) => {
   proxy.convertReply = (data) => sleep(100, data);
   const session = createClient(context, { urls: [proxy.url] }).openSession();
   await session.redis.get(key);
-  await direct.redis.set(key, "earlier");
+  await direct.redis.pSetEx(key, 100_000, "earlier");
+  const earlierExpiry = await direct.redis.pExpireTime(key);
 
-  const startTime = performance.now();
   await session.redis.pSetEx(key, 100_000, "later");
 
   direct.importToken(session.exportToken());
   assert.equal(await direct.redis.get(key), "later");
-  assert.ok((await direct.redis.pTTL(key)) + performance.now() - startTime > 100_000 - 20);
+  assert.ok((await direct.redis.pExpireTime(key)) >= earlierExpiry);
 });
 
 test("writes through a node of release 0.4.0", async (context) => {

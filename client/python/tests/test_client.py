@@ -154,14 +154,14 @@ class ClientTest(unittest.TestCase):
         self.proxy.convert_reply = lambda data: time.sleep(0.1) or data
         session = self.open_proxy_session()
         session.get(self.key)
-        self.direct.set(self.key, "earlier")
+        self.direct.set(self.key, "earlier", px=100_000)
+        earlier_expiry = self.direct.execute_command("PEXPIRETIME", self.key)
 
-        start_time = time.monotonic()
         session.set(self.key, "later", px=100_000)
 
         self.direct.import_token(session.export_token())
         self.assertEqual(self.direct.get(self.key), "later")
-        self.assertGreater(self.direct.pttl(self.key) + 1000 * (time.monotonic() - start_time), 100_000 - 20)
+        self.assertGreaterEqual(self.direct.execute_command("PEXPIRETIME", self.key), earlier_expiry)
 
     def test_writes_through_node_of_release_0_4_0(self):
         self.proxy.convert_request = lambda data: data.replace(b"PREPARE", b"UNKNOWN").replace(b"COMPACT", b"UNKNOWN")
