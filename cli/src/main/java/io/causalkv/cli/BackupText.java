@@ -56,7 +56,7 @@ final class BackupText {
                         result.byteCount(),
                         result.keptNumbers().size())
                 + result.skippedStores().stream()
-                        .map(reason -> "\nA regional store was not pruned: " + reason)
+                        .map(reason -> "\nA regional store was not fully pruned: " + reason)
                         .collect(Collectors.joining());
     }
 

@@ -22,6 +22,12 @@ final class PruneOptions {
             description = "Keep the backups that are younger than this, such as 30d.")
     private @Nullable Duration keptAge;
 
+    @Option(
+            names = "--assume-no-copies",
+            description =
+                    "Also delete the objects that a regional store had before it recorded its repository, as with release 0.4.0.")
+    private boolean assumesNoCopies;
+
     boolean hasRule() {
         if (keptCount != null && keptCount < 1) {
             throw new IllegalArgumentException("--keep-last must be at least 1");
@@ -33,6 +39,7 @@ final class PruneOptions {
         long keptPosition = keptAge == null
                 ? Long.MAX_VALUE
                 : ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().minus(keptAge));
-        return new Pruner(repository, progress).pruneBackups(keptCount == null ? 1 : keptCount, keptPosition, isDryRun);
+        return new Pruner(repository, progress, assumesNoCopies)
+                .pruneBackups(keptCount == null ? 1 : keptCount, keptPosition, isDryRun);
     }
 }

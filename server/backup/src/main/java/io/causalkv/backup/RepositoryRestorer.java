@@ -129,6 +129,13 @@ public final class RepositoryRestorer {
         if (!FeatureLevels.hasLevel5(map)) {
             throw new IllegalArgumentException(FeatureLevels.describeMissingLevel5("a repository", map));
         }
+        // The files enter the stores as they are, and a lower level would not apply a hash's tombstone.
+        int backupLevel = contents.map().getProperties().featureLevel();
+        if (backupLevel > map.getProperties().featureLevel()) {
+            throw new IllegalArgumentException("the backup has feature level " + backupLevel
+                    + ", and the cluster is at level " + map.getProperties().featureLevel()
+                    + "; upgrade every node, then run 'causalkv topology upgrade'");
+        }
         Map<String, Set<String>> homesByKeyspace = contents.collectHomesByKeyspace();
         for (String keyspace : keyspaces) {
             if (!homesByKeyspace.containsKey(keyspace)) {

@@ -135,6 +135,30 @@ class RepositoryFailureTest {
         }
     }
 
+    @Test
+    void refusesToRestoreABackupOfAHigherFeatureLevel() throws IOException {
+        LoadTarget current = BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED);
+        var target = new LoadTarget(
+                current.map().withProperties(current.map().getProperties().withFeatureLevel(5)),
+                client,
+                current.connector(),
+                "",
+                current.startNanos(),
+                directory,
+                Duration.ZERO,
+                0,
+                Set.of(),
+                Progress.IGNORED);
+        try (Repository repository = BackupFixtures.openRepository(directory)) {
+            var restorer =
+                    new RepositoryRestorer(target, repository, commitForeignBackup(repository, 1, 1000), Set.of());
+
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> restorer.restoreBackup(false))
+                    .withMessageContaining("topology upgrade");
+        }
+    }
+
     /** A cluster that has returned to an earlier map would silently omit those rows. */
     @Test
     void refusesToFillLostShardsFromABackupWithAHomeThatTheClusterLacks() throws IOException {

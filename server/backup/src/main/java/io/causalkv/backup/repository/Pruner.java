@@ -13,14 +13,19 @@ import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Deletes old backups, and then the objects that no other uses. It may be interrupted, and may run beside a backup. */
-public record Pruner(Repository repository, Progress progress) {
+/**
+ * Deletes old backups, and then the objects that no other uses. It may be interrupted, and may run beside a backup.
+ *
+ * @param assumesNoCopies whether it also deletes the objects that a regional store had before it recorded its {@link StoreOwner}
+ */
+public record Pruner(Repository repository, Progress progress, boolean assumesNoCopies) {
     private static final int MAX_CONCURRENT_DELETES = 16;
 
     /** The groups are the directory of a segment or of contents, and the number of the backup that wrote the object. */
@@ -29,7 +34,7 @@ public record Pruner(Repository repository, Progress progress) {
     /**
      * With a dry run, what would be deleted.
      *
-     * @param skippedStores for each regional store in which nothing was deleted, the reason
+     * @param skippedStores for each regional store in which unused objects may remain, the reason
      */
     public record Result(
             List<Long> deletedNumbers,
@@ -37,6 +42,10 @@ public record Pruner(Repository repository, Progress progress) {
             long objectCount,
             long byteCount,
             List<String> skippedStores) {}
+
+    public Pruner(Repository repository, Progress progress) {
+        this(repository, progress, false);
+    }
 
     /** Keeps the newest {@code keptCount} backups, at least one, and those whose cut is at or after {@code keptPosition}. */
     public Result pruneBackups(int keptCount, long keptPosition, boolean isDryRun) throws IOException {
@@ -85,14 +94,26 @@ public record Pruner(Repository repository, Progress progress) {
         long newestNumber = numbers.isEmpty() ? 0 : numbers.getLast();
         var sizes = new LongSummaryStatistics();
         for (ObjectStore store : storesByUrl.values()) {
+            long sharedNumber = assumesNoCopies ? 0 : StoreOwner.findSharedNumber(store, repository.getMainStore());
+            var sharedCount = new AtomicLong();
             try (Stream<ObjectStore.Entry> objects = store.listObjects(Segment.DIRECTORY)) {
                 objects.filter(object -> isUnused(object.name(), newestNumber, usedDirectories))
+                        .filter(object -> {
+                            boolean isShared = parseBackupNumber(object.name()) <= sharedNumber;
+                            sharedCount.addAndGet(isShared ? 1 : 0);
+                            return !isShared;
+                        })
                         .gather(Gatherers.mapConcurrent(
                                 MAX_CONCURRENT_DELETES, object -> isDryRun ? object : deleteObject(store, object)))
                         .forEach(object -> {
                             sizes.accept(object.byteCount());
                             progress.reportProgress("Deleting", sizes.getCount(), Progress.UNKNOWN_TOTAL);
                         });
+            }
+            if (sharedCount.get() > 0) {
+                skippedStores.add(store.getUrl() + " has " + sharedCount
+                        + " unused objects from before it recorded its repository."
+                        + " If no copy or original of this repository needs them, add --assume-no-copies");
             }
         }
         return new Result(deletedNumbers, keptNumbers, sizes.getCount(), sizes.getSum(), skippedStores);
@@ -122,6 +143,12 @@ public record Pruner(Repository repository, Progress progress) {
             }
             return e.getMessage();
         }
+    }
+
+    /** Returns the number of the backup that has written an object, or 0 for another name. */
+    static long parseBackupNumber(String name) {
+        Matcher matcher = DATA_OBJECT.matcher(name);
+        return matcher.matches() ? Long.parseLong(matcher.group(2)) : 0;
     }
 
     /** A running backup uses only its own objects, and those of the newest complete one. */

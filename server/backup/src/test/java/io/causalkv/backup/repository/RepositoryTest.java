@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,6 +101,30 @@ class RepositoryTest {
 
         new Pruner(openRepository("repository", Map.of()), Progress.IGNORED).pruneBackups(1, Long.MAX_VALUE, false);
         assertThat(directory.resolve(regionalName + "/" + segment.name())).doesNotExist();
+    }
+
+    /** Release 0.4.0 recorded no owner, so the copy cannot be told from the original. That has a later backup than the copy. */
+    @Test
+    void keepsTheObjectsThatARegionalStoreHadBeforeItsOwner() throws IOException {
+        Map<String, String> regionalUrls = Map.of("eu", getUrl("europe"));
+        repository = openRepository("repository", regionalUrls);
+        repository.initializeStores(MAP.getClusterId());
+        Files.delete(directory.resolve("europe/owner.json.gz"));
+        Segment first = commitRegionalBackup(1, regionalUrls);
+        copyDirectory(directory.resolve("repository"), directory.resolve("copy"));
+        Segment second = commitRegionalBackup(2, regionalUrls);
+        repository = openRepository("copy", regionalUrls);
+        repository.initializeStores(MAP.getClusterId());
+        Segment own = commitRegionalBackup(3, regionalUrls);
+        commitRegionalBackup(4, regionalUrls);
+        Predicate<Segment> exists = segment -> Files.exists(directory.resolve("europe/" + segment.name()));
+
+        Pruner.Result result = new Pruner(repository, Progress.IGNORED).pruneBackups(1, Long.MAX_VALUE, false);
+
+        assertThat(List.of(first, second, own)).filteredOn(exists).containsExactly(first, second);
+        assertThat(result.skippedStores()).singleElement().asString().contains("2 unused objects");
+        new Pruner(repository, Progress.IGNORED, true).pruneBackups(1, Long.MAX_VALUE, false);
+        assertThat(List.of(first, second)).noneMatch(exists);
     }
 
     @Test
