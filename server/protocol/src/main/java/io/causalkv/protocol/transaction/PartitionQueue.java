@@ -179,6 +179,13 @@ final class PartitionQueue {
                     continue;
                 }
                 Refusal refusal = cycle.tryAdd(pending);
+                // The rows that it adds are often in memory, and the next cycle may be two round trips away.
+                while (Cycle.SCOPE_EXTENDED.equals(refusal)
+                        && arrivals.contains(pending)
+                        && cycle.hasLoadedRows(pending)
+                        && !cycle.isFull()) {
+                    refusal = cycle.tryAdd(pending);
+                }
                 if (Cycle.SCOPE_EXTENDED.equals(refusal)) {
                     extended.add(pending);
                     continue;
