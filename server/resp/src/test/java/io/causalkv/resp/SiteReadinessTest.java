@@ -14,6 +14,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.regex.Pattern;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -30,16 +32,7 @@ class SiteReadinessTest {
         try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createThreeSiteOptions())) {
             NodeInfo home = TestClusters.listNodes(cluster, "a").getFirst();
             NodeInfo backup = TestClusters.listNodes(cluster, "b").getFirst();
-            String configuration = Files.readString(Path.of("../../packaging/haproxy.cfg"))
-                    .replaceAll("server na1-0 .*", formatServer(home))
-                    .replaceAll("server na4-0 .*", formatServer(backup))
-                    .replaceAll("server .*example.com.*", "")
-                    .replace("maxconn 4000", "maxconn 100");
-            try (TestProgram proxy = TestProgram.startProgram(
-                            directory,
-                            port -> configuration.replaceAll("\\b6379\\b", Integer.toString(port)),
-                            "haproxy",
-                            "-f");
+            try (TestProgram proxy = startProxy(directory, formatServer(home), formatServer(backup));
                     var jedis = redis.clients.jedis.RedisClient.create("localhost", proxy.port())) {
                 waitUntilReady(home);
                 waitUntilReady(backup);
@@ -73,6 +66,38 @@ class SiteReadinessTest {
                 waitUntilReady(home);
             }
         }
+    }
+
+    @Test
+    void servesAllConnectionsOfHaproxyAtTheBackupSite(@TempDir Path directory) throws Exception {
+        var clients = new ArrayList<RawClient>();
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createThreeSiteOptions())) {
+            NodeInfo backup = TestClusters.listNodes(cluster, "b").getFirst();
+            waitUntilReady(backup);
+            try (TestProgram proxy = startProxy(directory, "", formatServer(backup))) {
+                while (clients.size() < 90) {
+                    clients.add(new RawClient(proxy.port()));
+
+                    assertThat(clients.getLast().runCommand("PING")).isEqualTo("+PONG");
+                }
+            }
+        } finally {
+            for (RawClient client : clients) {
+                client.close();
+            }
+        }
+    }
+
+    /** Starts the shipped configuration with two servers, and a fortieth of its connections. */
+    private static TestProgram startProxy(Path directory, String localServer, String backupServer) throws Exception {
+        String configuration = Pattern.compile("(?<=maxconn )[0-9]+")
+                .matcher(Files.readString(Path.of("../../packaging/haproxy.cfg")))
+                .replaceAll(limit -> Integer.toString(Integer.parseInt(limit.group()) / 40))
+                .replaceAll("server na1-0 .*", localServer)
+                .replaceAll("server na4-0 .*", backupServer)
+                .replaceAll("server .*example.com.*", "");
+        return TestProgram.startProgram(
+                directory, port -> configuration.replaceAll("\\b6379\\b", Integer.toString(port)), "haproxy", "-f");
     }
 
     private static String formatServer(NodeInfo node) {
