@@ -24,8 +24,9 @@ two of which aborted the node, and they refused ordinary patterns.
 | more wrappers | Rejected: each closes one function, and none helps against a defect of the interpreter |
 | a process for each script | Rejected: a JVM starts in 0.4 s |
 | one process for all users | Rejected: a script that exploits the interpreter would see other users' later scripts |
+| a process for each of the last 8 users | Built first. With 9 active users each script started a JVM: 3.5 scripts a second instead of 182 |
 | a seccomp filter | Not built: it needs a table of system calls for each architecture. `RLIMIT_NOFILE` of 0 needs none. It does not stop signals to the node, or `ptrace` where the kernel allows that |
-| **a child JVM for each user, killed at a limit** | Chosen. The node bounds and validates all that it reads from the pipe |
+| **a child JVM for each user, killed at a limit** | Chosen. Active users beyond 8 share one. The node bounds and validates all that it reads from the pipe |
 
 Lua 5.1 has no emergency collection, and its incremental collector takes one step for each allocation, however large. The worker therefore collects fully whenever the heap has grown by half, and exits at 64 MiB.
 

@@ -17,7 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
-/** Reads one page from each shard of a cursor. It fails if all shards do, or one does permanently for another cause than its loss. */
+/** Reads one page from each shard of a cursor. It fails if all shards do, or one does permanently. */
 final class FeedRead extends ShardFanOut<FeedPage> {
     private final FeedCursor cursor;
     private final int limit;
@@ -97,8 +97,7 @@ final class FeedRead extends ShardFanOut<FeedPage> {
 
     private void addFailure(Failure failure) {
         failures.add(failure);
-        boolean concernsOneShard = failure.code().isRetryable() || failure.code() == ErrorCode.DATA_LOST;
-        if (!concernsOneShard || failures.size() == parts.size()) {
+        if (!failure.code().isRetryable() || failures.size() == parts.size()) {
             abandonRead(failure);
         }
         finishPart();
@@ -113,8 +112,11 @@ final class FeedRead extends ShardFanOut<FeedPage> {
     private void finishPart() {
         if (--pendingCount == 0) {
             int epoch = Math.max(getRequiredEpoch(), dispatcher.getMap().getEpoch());
+            // Hedged attempts in flight still refer to this read.
+            List<ReadResult> delivered = List.copyOf(changes);
+            changes.clear();
             completeCall(new FeedPage(
-                    changes,
+                    delivered,
                     new FeedCursor(cursor.clusterId(), cursor.keyspace(), epoch, parts),
                     isCaughtUp,
                     failures));

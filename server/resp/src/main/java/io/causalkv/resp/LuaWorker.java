@@ -32,6 +32,9 @@ final class LuaWorker {
 
     private static final int PR_SET_PDEATHSIG = 1;
     private static final long SIGKILL = 9;
+    private static final int SIGTERM = 15;
+    private static final int SIGINT = 2;
+    private static final long SIG_IGN = 1;
     private static final int RLIMIT_CORE = 4;
     private static final int RLIMIT_NOFILE = 7;
 
@@ -73,11 +76,17 @@ final class LuaWorker {
         }
     }
 
-    /** The process ends with the thread that started it, and can create no file descriptor and no core dump. */
+    /**
+     * The process ends with the thread that started it, and not at a signal to the node's process group, after which the node
+     * finishes its commands. It can create no file descriptor and no core dump.
+     */
     private static void restrictProcess() throws Throwable {
         MethodHandle controlProcess = findFunction(
                 "prctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG), Linker.Option.firstVariadicArg(1));
         MethodHandle setLimit = findFunction("setrlimit", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
+        MethodHandle setHandler = findFunction("signal", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG));
+        setHandler.invokeExact(SIGTERM, SIG_IGN);
+        setHandler.invokeExact(SIGINT, SIG_IGN);
         MemorySegment zeroLimits = Arena.global().allocate(JAVA_LONG, 2);
         checkStatus("prctl", (int) controlProcess.invokeExact(PR_SET_PDEATHSIG, SIGKILL));
         checkStatus("setrlimit", (int) setLimit.invokeExact(RLIMIT_CORE, zeroLimits));

@@ -27,16 +27,14 @@ final class Scripts {
     private static final int MAX_CACHED_BYTES = 8 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-    private static final int MAX_PROCESS_COUNT = 8;
-
     private final RespServer server;
     private final LinkedHashMap<String, byte[]> sourcesByDigest = new LinkedHashMap<>(16, 0.75f, true);
 
     /** The first run of a key is the one that proceeds. */
     private final Map<Key, SequencedSet<Runnable>> runsByKey = new HashMap<>();
 
-    /** Only the scripts' thread uses it. A script that takes over its process gains no other user's data. */
-    private final LinkedHashMap<String, LuaProcess> processesByUser = new LinkedHashMap<>(16, 0.75f, true);
+    /** Only the scripts' thread uses it. */
+    private final LuaProcessPool processes = new LuaProcessPool();
 
     private final Executor executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("redis-script").daemon().factory());
@@ -86,7 +84,7 @@ final class Scripts {
             }
             try {
                 RedisKeys.bindMap(map);
-                RespValue reply = script.apply(getProcess(userName));
+                RespValue reply = script.apply(processes.getProcess(userName, System.nanoTime()));
                 execution.submitStep(() -> step.accept(reply));
             } catch (RuntimeException | Error e) {
                 execution.submitStep(() -> {
@@ -123,18 +121,6 @@ final class Scripts {
         } else if (wasFirst) {
             server.submitTask(runs.getFirst());
         }
-    }
-
-    private LuaProcess getProcess(String userName) {
-        LuaProcess process = processesByUser.get(userName);
-        if (process == null || !process.isAlive()) {
-            process = LuaProcess.startProcess();
-            processesByUser.put(userName, process);
-        }
-        if (processesByUser.size() > MAX_PROCESS_COUNT) {
-            processesByUser.pollFirstEntry().getValue().close();
-        }
-        return process;
     }
 
     private static String computeDigest(byte[] source) {

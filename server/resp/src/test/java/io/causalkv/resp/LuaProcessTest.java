@@ -43,6 +43,7 @@ class LuaProcessTest {
         pcall(string.rep, 'xxxxxxxx', 1e7) return 1 | bytes of memory
         return #string.gsub(string.rep('a', 1e6), '', string.rep('%0', 1e6)) | 1000 ms
         string.byte = function() return 0 end return string.find(string.rep('a', 200), string.rep('a*', 20) .. 'b') | 1000 ms
+        for count = 1, 100 do string.rep('', 2^31 - 1) end | 1000 ms
         return string.rep('a', 1e5):find('.-.-.-.-b') | 1000 ms
         return string.find(string.rep('a', 2e6), string.rep('a?', 2e6)) | the interpreter has ended
         return loadstring('return 1')() | loadstring is not supported
@@ -78,6 +79,30 @@ class LuaProcessTest {
         runScript("string.upper = nil");
 
         assertThat(runScript("return #string.upper('ab')")).isEqualTo(new RespValue.Numeric(2));
+    }
+
+    @Test
+    void finishesAScriptAfterASignalToTheProcessGroup() {
+        runScript("return 1");
+
+        RespValue reply = process.runScript(
+                "redis.call('PING') for index = 1, 1e6 do end return 2".getBytes(StandardCharsets.UTF_8),
+                List.of(),
+                List.of(),
+                _ -> {
+                    ProcessHandle.current()
+                            .children()
+                            .filter(LuaProcessTest::isWorker)
+                            .forEach(ProcessHandle::destroy);
+                    return RespValue.Status.OK;
+                });
+
+        assertThat(reply).isEqualTo(new RespValue.Numeric(2));
+    }
+
+    /** The arguments of {@link ProcessHandle#info} end before the main class. */
+    private static boolean isWorker(ProcessHandle child) {
+        return child.info().commandLine().orElse("").contains("-XX:+SuppressFatalErrorMessage");
     }
 
     @AfterAll

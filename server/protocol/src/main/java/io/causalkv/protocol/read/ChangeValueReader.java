@@ -127,6 +127,9 @@ final class ChangeValueReader {
         ShardCursor cursor = isComplete
                 ? page.cursor()
                 : page.keys().get(takenCount).precedingCursor().get();
-        onReply.accept(new Reply.Changes(request.id(), context, changes, cursor, isComplete && page.isCaughtUp(), 0));
+        // The gets in flight still refer to this reader.
+        List<Reply.Change> delivered = List.copyOf(changes);
+        changes.clear();
+        onReply.accept(new Reply.Changes(request.id(), context, delivered, cursor, isComplete && page.isCaughtUp(), 0));
     }
 }

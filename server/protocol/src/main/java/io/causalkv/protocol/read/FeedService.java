@@ -88,6 +88,10 @@ public final class FeedService {
         private @Nullable Refusal checkReplica(Replica replica) {
             Refusal refusal = admission.checkReplica(replica, request.key(), request.context(), request.lastResort());
             refusal = refusal != null ? refusal : admission.checkLoss(replica, null);
+            if (refusal != null && refusal.code() == ErrorCode.DATA_LOST) {
+                // A permanent code would fail the other shards' pages, and tell the consumer to replace its session.
+                return Refusal.of(ErrorCode.RECOVERING, refusal.message());
+            }
             // A peer with a newer map may have purged under a shorter retention before it sent its rows.
             refusal = refusal != null
                     ? refusal

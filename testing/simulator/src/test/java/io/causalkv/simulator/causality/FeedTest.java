@@ -22,6 +22,7 @@ import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.simulator.SeedResult;
 import io.causalkv.simulator.Simulation;
 import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.CheckedSession;
 import io.causalkv.simulator.runtime.Trace;
 import io.causalkv.simulator.scenario.Fault;
@@ -176,7 +177,32 @@ class FeedTest {
         FeedPage page = readPage();
 
         assertThat(page.changes()).extracting(ReadResult::key).containsExactly(survivingKey);
-        assertThat(page.failures()).extracting(Failure::code).containsExactly(ErrorCode.DATA_LOST);
+        assertThat(page.failures()).extracting(Failure::code).containsExactly(ErrorCode.RECOVERING);
+    }
+
+    /** Only a new session can read that shard, so the consumer must not go on without it. */
+    @Test
+    void failsTheWholeReadOfASessionFromBeforeAnAcceptedLoss() {
+        openFeed(60, ProtocolConfig.DEFAULT);
+        CheckedSession oldSession = consumer;
+        cluster.injectFault(Fault.NodeAction.KILL, 5 * SECOND, 1);
+        cluster.runFor(3 * SECOND);
+        cluster.openSession(0).putValue(keys.getFirst());
+        List<SimulatedNode> holders = List.of(cluster.getNode(0), cluster.getNode(2));
+        holders.forEach(SimulatedNode::killNode);
+        holders.forEach(SimulatedNode::wipeDisk);
+        holders.forEach(SimulatedNode::startNode);
+        cluster.runFor(15 * SECOND);
+        cluster.acceptLoss(0);
+        cluster.runFor(5 * SECOND);
+        consumer = cluster.openSession(3).checked;
+        cursor = (FeedCursor)
+                this.<FeedCursor>awaitOutcome(callback -> consumer.openFeed("k", FeedStart.FULL_COPY, callback));
+        consumer = oldSession;
+
+        assertThat(readOutcome())
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DATA_LOST));
     }
 
     private void openFeed(long retentionSeconds, ProtocolConfig config) {
