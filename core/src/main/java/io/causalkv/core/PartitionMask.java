@@ -69,8 +69,13 @@ public record PartitionMask(
 
     /** Returns whether {@code version} of a field counts as a tombstone. One that equals the partition tombstone's does not. */
     public boolean masksField(Version version) {
-        return (clearedThrough > 0 && version.getWriteTime() <= clearedThrough)
+        return masksByTime(version.getWriteTime())
                 || (tombstoneVersion != null && tombstoneVersion.isNewerThan(version));
+    }
+
+    /** Returns whether an expiry has deleted the fields that were written at {@code writeTime}. */
+    public boolean masksByTime(long writeTime) {
+        return clearedThrough > 0 && writeTime <= clearedThrough;
     }
 
     /**

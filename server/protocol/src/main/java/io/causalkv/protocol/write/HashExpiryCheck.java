@@ -26,10 +26,14 @@ import java.util.function.Consumer;
  *
  * <p>If the context of a put shows a pending expiry and no field, the origin first runs a transaction that ends the expiry of an
  * empty hash. The put stays a plain write, which depends on that transaction. A put that an expiry has already masked is refused,
- * so that its client takes a later version. See journal/partition-mask.md.
+ * so that its client takes a later version. So is a partition tombstone from before an expiry that has passed, which would revive
+ * the fields that were written between the two. See journal/partition-mask.md.
  */
 public final class HashExpiryCheck {
     private static final byte[] LOWEST_FIELD = {0};
+
+    /** The header and the timer count toward the limit of a page. */
+    private static final int LAST_PAGE_LIMIT = 3;
 
     private final LocalNode node;
     private final ParkedRequests parked;
@@ -53,7 +57,7 @@ public final class HashExpiryCheck {
 
     /** {@code write} has the context that its client has sent. */
     public void handleWrite(Request.Write write, Consumer<Reply> onReply) {
-        if (addsFieldToHash(write)
+        if ((putsField(write) || deletesHash(write))
                 && FeatureLevels.hasLevel6(node.getMap())
                 && PartitionHeader.fitsPartition(write.key())
                 && !node.state().getHolds().admitsVersion(write.version())) {
@@ -63,17 +67,18 @@ public final class HashExpiryCheck {
         }
     }
 
-    /** A write with a partition tombstone starts a new hash. */
-    private static boolean addsFieldToHash(Request.Write write) {
-        boolean putsField = false;
+    private static boolean putsField(Request.Write write) {
         for (int index = 0; index < write.items().size(); index++) {
             WriteItem item = write.items().get(index);
-            if (PartitionHeader.isTombstoneKey(item.key())) {
-                return false;
+            if (item.value() != null && PartitionHeader.isFieldKey(item.key())) {
+                return true;
             }
-            putsField |= item.value() != null && PartitionHeader.isFieldKey(item.key());
         }
-        return putsField;
+        return false;
+    }
+
+    private static boolean deletesHash(Request.Write write) {
+        return write.isBatch() && write.items().stream().map(WriteItem::key).anyMatch(PartitionHeader::isTombstoneKey);
     }
 
     private final class Attempt implements Runnable {
@@ -115,26 +120,33 @@ public final class HashExpiryCheck {
 
         private void checkMask(PartitionMask mask) {
             long timestamp = write.version().timestamp();
-            if (mask.clearedThrough() > 0 && timestamp <= mask.clearedThrough()) {
+            long expiry = Math.min(mask.pendingExpiry(), mask.passedExpiry());
+            boolean deletesHash = deletesHash(write);
+            if ((putsField(write) && mask.masksByTime(timestamp))
+                    || (deletesHash
+                            && timestamp < expiry
+                            && expiry <= node.clock().getTimeMicros())) {
                 refuseVersion();
-            } else if (mask.hasPendingExpiry() && timestamp < mask.pendingExpiry()) {
-                findFirstField(mask.pendingExpiry());
+            } else if (!deletesHash && mask.hasPendingExpiry() && timestamp < expiry) {
+                findLastField(expiry);
             } else {
                 writeService.accept(write, onReply);
             }
         }
 
+        /** One page from the end spares most puts the search, which in a queue would pass all tombstones. */
+        private void findLastField(long expiry) {
+            scanFields(getFieldRange().reverseOrder(), LAST_PAGE_LIMIT, Request.ScanMode.MASKED, reply -> {
+                if (reply instanceof Reply.Page page && !page.items().isEmpty()) {
+                    writeService.accept(write, onReply);
+                } else {
+                    findFirstField(expiry);
+                }
+            });
+        }
+
         private void findFirstField(long expiry) {
-            var scan = new Request.Scan(
-                    write.id(),
-                    new KeyRange(key.withSortKey(LOWEST_FIELD), null),
-                    1,
-                    write.context(),
-                    true,
-                    false,
-                    Request.Scan.SINGLE_PAGE,
-                    Request.ScanMode.FIRST_FIELD);
-            clientService.accept(scan, reply -> {
+            scanFields(getFieldRange(), 1, Request.ScanMode.FIRST_FIELD, reply -> {
                 if (!(reply instanceof Reply.Page page)) {
                     forwardFailure(reply);
                 } else if (page.items().isEmpty()) {
@@ -143,6 +155,17 @@ public final class HashExpiryCheck {
                     writeService.accept(write, onReply);
                 }
             });
+        }
+
+        private KeyRange getFieldRange() {
+            return new KeyRange(key.withSortKey(LOWEST_FIELD), null);
+        }
+
+        private void scanFields(KeyRange range, int limit, Request.ScanMode mode, Consumer<Reply> onPage) {
+            clientService.accept(
+                    new Request.Scan(
+                            write.id(), range, limit, write.context(), true, false, Request.Scan.SINGLE_PAGE, mode),
+                    onPage);
         }
 
         private void endExpiry(Context context, long expiry) {

@@ -97,6 +97,19 @@ final class EmptiedHashTest {
     }
 
     @Test
+    void lateDeletionRevivesNoExpiredField() {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "old"), getTime() + 2 * SECOND);
+        Request.Write delayed = hash.createWrite(context, List.of(), List.of(KEY, HashCluster.TOMBSTONE_KEY));
+        hash.cluster.runFor(SECOND);
+        context = hash.putFields(1, context, "new");
+        hash.cluster.runFor(3 * SECOND);
+
+        assertRefusal(hash.cluster.sendRequest(2, delayed), ErrorCode.VERSION_EXPIRED);
+        hash.cluster.runFor(SECOND);
+        assertThat(hash.readHash(2, context)).isEmpty();
+    }
+
+    @Test
     void refusesPutIfExpiryOfEmptiedHashPassesBeforeItsTransaction() {
         long expiry = getTime() + 2 * SECOND;
         Context context = hash.deleteField(1, hash.setExpiry(hash.putFields(1, Context.EMPTY, "old"), expiry), "old");
