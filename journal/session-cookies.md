@@ -30,5 +30,7 @@ A browser ignores a cookie above 4,096 bytes, but obeys the expiry of the old on
 | each process merges the tokens that it has issued for the same cookies | Not built. It bounds nothing across processes, and cannot tell new browsers apart |
 | **wait until the token has at most 10 dots; above 4,096 bytes, answer 503** | Chosen. Only a request with many fresh dependencies waits, for the frontier's lag |
 
+Node.js fixes a response's headers synchronously. The first version of its middleware queued `write` and `end` during the compaction, and an application then [saw a response that had not ended](bugs/deferred_end_crashes_node_server.md). Now each command waits before it settles.
+
 The count of cookies is still not bounded. A response cannot know of its parallel ones, and a browser keeps the value that arrives last under a name. Two responses whose tokens do not cover each other therefore
 need two names. With a bounded set of names, some token must cover writes that its request never saw, which is the second option.

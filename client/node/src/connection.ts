@@ -1,4 +1,4 @@
-import type { ConnectionOptions as TlsOptions } from "node:tls";
+import { checkServerIdentity, type ConnectionOptions as TlsOptions } from "node:tls";
 import { createClient, type RedisArgument, type RedisClientOptions, type TypeMapping } from "redis";
 import { CausalKvError, convertError } from "./errors.js";
 
@@ -16,8 +16,12 @@ export function checkConnectionOptions(url: string, { socket, username, password
   if (parsed.protocol === "redis:" && (parsed.username || parsed.password || username || password || "credentialsProvider" in others)) {
     throw new TypeError("the user and password would be sent in cleartext; enable TLS with a rediss:// URL and socket.ca");
   }
-  const { rejectUnauthorized = true, checkServerIdentity } = (socket ?? {}) as TlsOptions;
-  if (!rejectUnauthorized || checkServerIdentity) {
+  // The error of node-redis would quote the URL with its password.
+  if (socket?.tls !== undefined && socket.tls !== (parsed.protocol === "rediss:")) {
+    throw new TypeError(`socket.tls=${socket.tls} contradicts a URL of the scheme ${parsed.protocol}`);
+  }
+  const tlsOptions = (socket ?? {}) as TlsOptions;
+  if (!(tlsOptions.rejectUnauthorized ?? true) || tlsOptions.checkServerIdentity) {
     throw new TypeError("socket.rejectUnauthorized and socket.checkServerIdentity cannot replace the checks of a node's certificate");
   }
 }
@@ -30,7 +34,7 @@ export class Connection {
 
   constructor(url: string, options: ConnectionOptions) {
     // The default of rejectUnauthorized depends on the environment.
-    const socket = { ...options.socket, rejectUnauthorized: true, reconnectStrategy: false as const };
+    const socket = { ...options.socket, rejectUnauthorized: true, checkServerIdentity, reconnectStrategy: false as const };
     this.#client = createClient({ ...options, url, socket, RESP: 2, disableClientInfo: true, disableOfflineQueue: true });
     // Pending commands report the error.
     this.#client.on("error", () => this.close());

@@ -2,11 +2,8 @@ import { createHash } from "node:crypto";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import onHeaders from "on-headers";
 import type { Client } from "./client.js";
-import { deferCommit } from "./response.js";
+import { CookieToken } from "./cookie-token.js";
 import type { Session } from "./session.js";
-
-/** Each parallel response leaves a cookie, and a web server refuses a request whose cookies exceed its limit. */
-const SHORT_TOKEN_LENGTH = 230;
 
 /** RFC 6265 requires no browser to store a larger cookie. It is also the limit for all cookies of one response. */
 const MAX_COOKIE_BYTES = 4096;
@@ -30,7 +27,7 @@ export interface CookieOptions {
 
 /**
  * Returns Express middleware that puts the request's session into `request.causalkv`. The cookies cover the commands that have settled
- * at the first `write`, `end` or `flushHeaders` of the response.
+ * when the response's headers are sent.
  *
  * With a single cookie, the response that arrives last would overwrite the tokens of parallel requests. Each token therefore has a cookie
  * of its own. A request merges all that it brings, and its response expires only those.
@@ -65,32 +62,18 @@ export function createSessionMiddleware(
     const session = client.openSession(received.map(({ token }) => token).join("."), { discardInvalidTokens: true });
     const receivedToken = session.exportToken();
     Object.assign(request, { causalkv: session });
-    let headers: string[] = [];
+    const cookieToken = new CookieToken(session, (token) => [...createCookies(token).values()].join("").length <= MAX_COOKIE_BYTES);
     onHeaders(response, () => {
-      for (const header of headers) {
+      const token = cookieToken.getToken();
+      if (token === receivedToken) {
+        return;
+      }
+      // A received token is set again, since a parallel response may expire it.
+      const cookies = createCookies(token);
+      const expired = received.filter(({ name }) => !cookies.has(name)).map(({ name }) => `${name}=; Max-Age=0; ${cookieAttributes}`);
+      for (const header of [...cookies.values(), ...expired]) {
         response.appendHeader("Set-Cookie", header);
       }
-    });
-    deferCommit(response, {
-      prepareCommit() {
-        const token = session.exportToken();
-        return token !== receivedToken && token.length > SHORT_TOKEN_LENGTH ? session.compactToken() : undefined;
-      },
-      beginCommit() {
-        headers = [];
-        if (session.exportToken() === receivedToken) {
-          return undefined;
-        }
-        // A received token is set again, since a parallel response may expire it.
-        const cookies = createCookies(session.exportToken());
-        const byteCount = [...cookies.values()].join("").length;
-        if (byteCount > MAX_COOKIE_BYTES) {
-          return `the session's cookies have ${byteCount} bytes; the limit is ${MAX_COOKIE_BYTES}`;
-        }
-        const expired = received.filter(({ name }) => !cookies.has(name)).map(({ name }) => `${name}=; Max-Age=0; ${cookieAttributes}`);
-        headers = [...cookies.values(), ...expired];
-        return undefined;
-      },
     });
     next();
   };

@@ -1,17 +1,22 @@
 import type { TypeMapping } from "redis";
-import type { Command } from "./calls.js";
+import { type Command, mayWrite } from "./calls.js";
 import { type Commands, createCommands } from "./commands.js";
 import { CausalKvError } from "./errors.js";
 import type { Router } from "./router.js";
 
 const MAX_TOKEN_COUNT = 256;
-const MAX_COMPACTION_ROUND_COUNT = 8;
 const INVALID_TOKEN_CODES = new Set(["TOKEN_INVALID", "TOKEN_FROM_FUTURE", "FOREIGN_CLUSTER", "UNSUPPORTED_VERSION"]);
 
 /** The causal past of one user. A command is ordered after those that settled before it began. */
 export class Session {
   /** Its commands reject with a CausalKvError. */
   readonly redis: Commands;
+  /**
+   * Runs before each command settles. An error that it returns replaces the command's result.
+   *
+   * @internal
+   */
+  beforeSettle: ((isWrite: boolean) => Promise<CausalKvError | undefined>) | undefined;
   readonly #router: Router;
   readonly #discardsInvalidTokens: boolean;
   readonly #tokens = new Set<string>();
@@ -40,18 +45,21 @@ export class Session {
   }
 
   /**
-   * Merges the tokens into a short one, which can take 3 s. A node of release 0.4.0 refuses the command, and only merges them.
+   * Merges the present tokens into a short one, which can take 3 s, and returns that. A node of release 0.4.0 refuses the command, and
+   * only merges them.
    *
    * @internal
    */
-  async compactToken(): Promise<void> {
-    // Commands that settle during one round add tokens.
-    for (let roundCount = 0; roundCount < MAX_COMPACTION_ROUND_COUNT; roundCount++) {
-      const tokens = this.#listFirstTokens();
-      const outcome = await this.#router.runCommands(tokens, [["SESSION", "COMPACT"]]);
-      this.#replaceTokens(tokens, outcome.tokens);
-      if (this.#tokens.size <= 1 || outcome.tokens === tokens) {
-        return;
+  async compactToken(): Promise<string> {
+    const tokens = [...this.#tokens];
+    for (;;) {
+      const sentTokens = tokens.splice(0, MAX_TOKEN_COUNT);
+      const outcome = await this.#router.runCommands(sentTokens, [["SESSION", "COMPACT"]]);
+      this.#replaceTokens(sentTokens, outcome.tokens);
+      const isLast = tokens.length === 0 || outcome.tokens === sentTokens;
+      tokens.unshift(...outcome.tokens);
+      if (isLast) {
+        return tokens.join(".");
       }
     }
   }
@@ -70,10 +78,17 @@ export class Session {
         await this.#sendCommands(this.#listFirstTokens(), [["PING"]]);
       }
       reply = await this.#sendCommands([...this.#tokens], commands, typeMapping);
-    } finally {
+    } catch (error) {
       this.#runningCount--;
+      await this.beforeSettle?.(mayWrite(commands));
+      throw error;
     }
+    this.#runningCount--;
     await this.#mergeParallelTokens();
+    const refusal = await this.beforeSettle?.(mayWrite(commands));
+    if (refusal) {
+      throw refusal;
+    }
     return reply;
   }
 

@@ -26,8 +26,7 @@ const HANDLERS = {
   empty: (response) => response.status(204).end(),
   body: (response) => response.send("saved"),
   async write_after_status(response) {
-    response.writeHead(200, { "Set-Cookie": "theme=dark" });
-    assert.ok(response.headersSent);
+    response.status(200).set("Set-Cookie", "theme=dark");
     await writeKey();
     response.end("saved");
   },
@@ -50,7 +49,7 @@ const HANDLERS = {
       .on("error", next)
       .pipe(response),
   many_writes: (response) => Readable.from(generateBody(() => Promise.all(Array.from({ length: 50 }, writeKey)))).pipe(response),
-  oversized_cookie: (response) => response.send("saved"),
+  oversized_token: (response) => response.send("saved"),
 };
 
 /** Returns the status, the body, and the session's cookies as text before the first semicolon. */
@@ -71,15 +70,15 @@ async function sendRequest(context, handler, { cookie = "", ...options } = {}) {
 for (const [ending, expectedStatus] of ROWS.filter((row) => row[2].includes("node"))) {
   test(`the cookie has the last token after the ending ${ending}`, async (context) => {
     const handler = (response, next) => writeKey().then(() => HANDLERS[ending](response, next));
-    const cookieAttributes = `Path=/${"x".repeat(ending === "oversized_cookie" ? 4096 : 0)}`;
+    const cookieAttributes = `Path=/${"x".repeat(ending === "oversized_token" ? 4096 : 0)}`;
 
     const { status, body, cookies } = await sendRequest(context, handler, { cookieAttributes });
 
     assert.equal(status, Number(expectedStatus));
     assert.equal(body.length === 3_000_000, ["write_in_stream", "many_writes"].includes(ending));
-    if (ending === "oversized_cookie") {
+    if (ending === "oversized_token") {
       assert.deepEqual(cookies, []);
-      assert.match(body, /^the session's cookies have \d+ bytes; the limit is 4096$/);
+      assert.match(body, /TOO_MANY_DEPENDENCIES \(retryable, indeterminate\)/);
     } else {
       assert.deepEqual(
         cookies.map((cookie) => cookie.split("=")[1]),
@@ -98,15 +97,35 @@ test("the cookie is short after many writes", async (context) => {
   }
 });
 
-test("merges the tokens of parallel commands of which the last has failed", async (context) => {
-  const { cookies } = await sendRequest(context, async () => {
-    const others = Array.from({ length: 100 }, () => client.openSession());
-    await Promise.all(others.map((other) => other.redis.set(`tests/${randomUUID()}`, "1")));
-    session.importToken(others.map((other) => other.exportToken()).join("."));
-    throw new Error("a command has failed");
+test("sets few cookies when a command fails beside 300 others", async (context) => {
+  const settledKeys = [];
+  let keysAtError;
+  let writes;
+  const { cookies } = await sendRequest(context, async (response) => {
+    const keys = Array.from({ length: 300 }, () => `tests/${randomUUID()}`);
+    writes = keys.map((key) => session.redis.set(key, "1").then(() => settledKeys.push(key)));
+    await writes[150];
+    await assert.rejects(session.redis.get("tests@unknown/1"));
+    keysAtError = [...settledKeys];
+    response.end();
+  });
+  await Promise.all(writes);
+
+  assert.ok(cookies.join("; ").length <= 4096);
+  const resumed = client.openSession(cookies.map((cookie) => cookie.split("=")[1]).join("."));
+  assert.deepEqual(new Set(await resumed.redis.mGet(keysAtError)), new Set(["1"]));
+});
+
+test("a response has ended as soon as its handler ends it", async (context) => {
+  const { status, body } = await sendRequest(context, async (response) => {
+    await Promise.all(Array.from({ length: 20 }, writeKey));
+    response.end("saved");
+    if (!response.writableEnded) {
+      response.statusCode = 404;
+    }
   });
 
-  assert.equal(cookies.length, 1);
+  assert.deepEqual([status, body], [200, "saved"]);
 });
 
 test("a response that expires a cookie sets the one that covers it", async (context) => {

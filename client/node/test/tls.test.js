@@ -40,6 +40,10 @@ test("refuses a password without TLS", () => {
   assert.throws(() => new Client({ urls: ["redis://127.0.0.1"], username: "shop", password: "secret" }), /cleartext/);
 });
 
+test("refuses a contradictory socket.tls without quoting the password", () => {
+  assert.throws(() => new Client({ urls: ["rediss://shop:secret@127.0.0.1"], socket: { tls: false } }), /^(?!.*secret).*contradicts/);
+});
+
 test("refuses options that disable the checks", () => {
   for (const option of [{ rejectUnauthorized: false }, { checkServerIdentity() {} }]) {
     assert.throws(() => new Client({ urls: ["rediss://127.0.0.1"], socket: { tls: true, ...option } }), /cannot replace/);

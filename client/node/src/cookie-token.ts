@@ -1,0 +1,67 @@
+import { CausalKvError } from "./errors.js";
+import type { Session } from "./session.js";
+
+/** Each parallel response leaves a cookie, and a web server refuses a request whose cookies exceed its limit. */
+const SHORT_TOKEN_LENGTH = 230;
+
+/**
+ * A token that fits cookies, and covers all settled commands of a session. Node.js fixes a response's headers synchronously, so a command
+ * waits for the compaction of its token before it settles, and fails if no cookie can hold that.
+ */
+export class CookieToken {
+  readonly #session: Session;
+  readonly #fitsCookies: (token: string) => boolean;
+  #settledToken: string;
+  #shortLength = SHORT_TOKEN_LENGTH;
+
+  /** A token that was exported later covers the earlier ones. */
+  #exportCount = 0;
+  #settledExportIndex = 0;
+
+  #lastCompaction: Promise<unknown> = Promise.resolve();
+  #queuedCompaction: Promise<boolean> | undefined;
+
+  constructor(session: Session, fitsCookies: (token: string) => boolean) {
+    this.#session = session;
+    this.#fitsCookies = fitsCookies;
+    this.#settledToken = session.exportToken();
+    session.beforeSettle = (isWrite) => this.#coverCommand(isWrite);
+  }
+
+  getToken(): string {
+    const token = this.#session.exportToken();
+    return this.#fitsCookies(token) ? token : this.#settledToken;
+  }
+
+  async #coverCommand(isWrite: boolean): Promise<CausalKvError | undefined> {
+    const token = this.#session.exportToken();
+    if (token === this.#settledToken || (token.length <= this.#shortLength && this.#trySettleToken(token, ++this.#exportCount))) {
+      return undefined;
+    }
+    // A compaction in progress lacks this command's token.
+    this.#queuedCompaction ??= this.#lastCompaction.then(() => this.#compactToken());
+    this.#lastCompaction = this.#queuedCompaction;
+    return (await this.#queuedCompaction)
+      ? undefined
+      : new CausalKvError("TOO_MANY_DEPENDENCIES", "the session's token does not fit the browser's cookies", true, isWrite);
+  }
+
+  async #compactToken(): Promise<boolean> {
+    this.#queuedCompaction = undefined;
+    const exportIndex = ++this.#exportCount;
+    const token = await this.#session.compactToken();
+    if (token.length > SHORT_TOKEN_LENGTH) {
+      // In an outage, each further command would wait in vain.
+      this.#shortLength = token.length + SHORT_TOKEN_LENGTH;
+    }
+    return this.#trySettleToken(token, exportIndex);
+  }
+
+  #trySettleToken(token: string, exportIndex: number): boolean {
+    if (exportIndex > this.#settledExportIndex && this.#fitsCookies(token)) {
+      this.#settledToken = token;
+      this.#settledExportIndex = exportIndex;
+    }
+    return exportIndex <= this.#settledExportIndex;
+  }
+}
