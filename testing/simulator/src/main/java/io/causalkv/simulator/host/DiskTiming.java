@@ -7,6 +7,7 @@ public final class DiskTiming {
     private final Environment environment;
     private final long latencyMicros;
     private long stalledUntilMicros;
+    private long reserveUntilMicros;
     private long fullUntilMicros;
     private long slowUntilMicros;
     private long minSlowLatencyMicros;
@@ -25,6 +26,15 @@ public final class DiskTiming {
     /** Makes the version store report that it is full. */
     public void fillUntil(long endMicros) {
         fullUntilMicros = Math.max(fullUntilMicros, endMicros);
+    }
+
+    /** As {@link #fillUntil}, but logged writes still settle. */
+    public void enterReserveUntil(long endMicros) {
+        reserveUntilMicros = endMicros;
+    }
+
+    boolean isInReserve() {
+        return environment.getNowMicros() < reserveUntilMicros;
     }
 
     public void slowDownUntil(long endMicros, long maxLatencyMicros) {
