@@ -3,7 +3,7 @@
 ## Problem
 
 A [repository restore](backup-repositories.md#restore) ingests rows with another cluster's versions and positions, outside the streams. Three readers conclude from a position that they have every
-row below it: a merge's `DeleteProof`, a feed's cursor, and a backup's cursor. Only the last knew of restores. Testers lost a whole keyspace in two ways, and a feed missed one.
+row below it: a merge's `DeleteProof`, a feed's cursor, and a backup's cursor. Only the last knew of restores. Testers lost a whole keyspace in two ways, and a feed missed one. The simulator then found a fourth reader, the [catch-up of an old image](bugs/image_lacks_restored_rows.md).
 
 ## Rule
 

@@ -166,6 +166,27 @@ class RepositoryRestoreTest {
         assertRefusal(readChanges(0, RESTORED_KEY, cursor), ErrorCode.FEED_EXPIRED);
     }
 
+    /** No peer hears from node 1 after its image is taken, so nothing exposes the rollback. */
+    @Test
+    void copiesTheRestoredRowsToAnImageFromBeforeTheEnd() {
+        startCluster(6, 0);
+        SimulatedRestore restore = startRestore();
+        restore.setSuspended(true);
+        cluster.runFor(2 * SECOND);
+        cluster.injectFault(Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.OUTBOUND), 8 * SECOND, 1);
+        cluster.runFor(100 * MILLISECOND);
+        cluster.getNode(1).takeBackup();
+        finishRestore(restore);
+
+        cluster.injectFault(NodeAction.OLD_DISK, 8 * SECOND, 1);
+        cluster.runFor(8 * SECOND);
+        cluster.testbed.awaitRecovery();
+        cluster.awaitConvergence();
+
+        assertThat(listRestoredValues(1)).isNotEmpty().hasSameSizeAs(listRestoredValues(0));
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
     /** A replay of the map that drops its shard would also remove the rows that the node ingests after it has joined again. */
     @Test
     void ingestsNothingUntilACheckpointHasReplacedARemovalOfRows() {
