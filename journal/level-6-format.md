@@ -22,6 +22,8 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | undecided writes in a backup | `has_undecided_writes` in a shard's cursor is true | the shard is scanned again once they are decided |
 | refusals | the error numbers 17 and 18, in wire version 4 | a passed deadline, a conflict with a transaction |
 | statuses of decisions | a byte with the bit 0x80 and flags before a decision or a change of the register; consensus message type 9 | [clean votes and validations](logged-votes.md), and the expiry that a decision extends (tag 1) |
+| guards | the flag 4 in that byte, also before a register (`GuardFields`) | [plain writes that conflict with a decision](guards.md) |
+| withheld acknowledgments | the tags 65,536 plus an origin's id, and the tag 21, of a replica's status | the first conflicting write of a stream; the time up to which a new or wiped member lacks guards |
 | promised ballot | the tag 20 of a replica's status | an idle leader learns that it was deposed |
 | table files | RocksDB's format 6, and the empty file `store/level-6` | checksums cover the footer, the file and the offset |
 | saved map | `cluster-ID-node-N-map` in the state directory: the map and its CRC-32C | the topology survives the loss of all volumes |

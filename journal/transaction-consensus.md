@@ -67,6 +67,7 @@ A decision closes once a quorum knows its commit. A new leader first reaches the
 | V2 | If the base is absent or below the position that all replicas have settled, minus the maximum version age, the timestamp is that position |
 | V3 | An open decision holds the purge horizon below the watermarks at which it was evaluated (`ResubmissionBarrier`) |
 | V4 | A result that an unfinished import could overwrite is refused |
+| V5 | If that is not above the session's indeterminate writes, it is raised above them, under a [guard](guards.md) |
 
 A result depends on its sessions' contexts and on all that they read, except the single writes that it replaces.
 

@@ -6,12 +6,16 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.ConsensusMessage;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.VoteRequest;
+import io.causalkv.protocol.message.WriteReport;
+import io.causalkv.protocol.model.Guard;
 import io.causalkv.protocol.model.Register;
 import io.causalkv.protocol.model.RegisterChange;
 import io.causalkv.protocol.model.VoterSet;
 import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.state.GuardIndex;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.transfer.GapMerge;
@@ -94,6 +98,18 @@ record ConsensusGroup(LocalNode node, PeerMonitor peers, Replica replica, List<I
                 onDurable.run();
             }
         });
+    }
+
+    /** Returns this node's report on {@code request}. From now until the next commit, its guard binds this node as if it were logged. */
+    WriteReport reportWrites(TransactionHandler handler, VoteRequest request) {
+        WriteReport report = handler.reportWrites(replica, request);
+        Guard guard = request.guard();
+        if (guard != null && report.isEmpty()) {
+            GuardIndex guards = replica.getRegisterState().getGuards();
+            guards.addStagedGuard(guard);
+            node.commits().runAfterCommit(() -> guards.removeStagedGuard(guard));
+        }
+        return report;
     }
 
     void sendMessage(int peerId, ConsensusMessage message) {

@@ -65,20 +65,21 @@ final class Election {
     }
 
     /**
-     * Returns the valid decisions of the highest register, as validated. An accepted loss gives them up, because the round that
+     * Returns the highest register with its valid decisions, as validated. An accepted loss gives them up, because the round that
      * replaced one may be among the lost data.
      */
-    List<Decision> listOpenDecisions() {
+    Register recoverValue() {
         var registersByMemberId = new HashMap<>(Map.of(group.node().id(), group.getRegister()));
         promisesByPeerId.forEach((peerId, promise) -> registersByMemberId.put(peerId, promise.register()));
         Register highest = registersByMemberId.values().stream().reduce(Register.UNUSED, Register::uniteWith);
         if (highest.accepted().ballot().position() <= group.replica().getLoss().acceptedThrough()) {
-            return List.of();
+            return Register.UNUSED;
         }
-        return highest.decisions().stream()
+        List<Decision> decisions = highest.decisions().stream()
                 .filter(new LoggedVotes(highest.accepted().ballot(), registersByMemberId)::isValid)
                 .map(decision -> decision.withStatus(Decision.Status.VALIDATED))
                 .toList();
+        return new Register(highest.promised(), highest.accepted(), decisions, highest.guards());
     }
 
     private void sendPrepare(int peerId) {

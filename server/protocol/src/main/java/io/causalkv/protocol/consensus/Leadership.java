@@ -11,10 +11,13 @@ import io.causalkv.protocol.message.VoteRequest;
 import io.causalkv.protocol.message.WriteReport;
 import io.causalkv.protocol.model.Ballot;
 import io.causalkv.protocol.model.Decision;
+import io.causalkv.protocol.model.Guard;
+import io.causalkv.protocol.model.Register;
 import io.causalkv.protocol.model.RegisterChange;
 import io.causalkv.protocol.model.RegisterVersion;
 import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.model.Watermarks;
+import io.causalkv.protocol.node.WriteConflicts;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * publish or replace every decision that is chosen.
  */
 public final class Leadership {
-    /** Keeps the whole value of a register within one log record. */
+    /** With {@link GuardRetention#MAX_BYTES}, keeps the whole value of a register within one log record. */
     static final int MAX_REGISTER_BYTES = 12 << 20;
 
     private record Proposal(@Nullable Decision added, ReadSet reads, Consumer<List<WriteReport>> onChosen) {}
@@ -46,6 +49,7 @@ public final class Leadership {
     private final TransactionHandler handler;
     private final Ballot ballot;
     private final Rounds rounds;
+    private final GuardRetention closedGuards = new GuardRetention();
     private final Queue<Proposal> proposals = new ArrayDeque<>();
 
     /** The open decisions, without those of {@link #removedIds}. */
@@ -91,6 +95,7 @@ public final class Leadership {
                         items,
                         dependencies,
                         Versioned.NO_EXPIRY,
+                        null,
                         Decision.Status.PROPOSED,
                         group.getVoters())
                 : new Decision(id, readPosition, items, dependencies);
@@ -119,7 +124,11 @@ public final class Leadership {
             checkInvariant(!positionsByDecisionId.containsKey(replaced.id()), "a published decision was replaced");
             removeDecision(replaced.id());
         }
-        proposals.add(new Proposal(added, reads, onChosen));
+        // The reports on a guard need the watermarks of the evaluation, also in a round that confirms no reads.
+        boolean needsWatermarks =
+                added != null && added.guard() != null && reads.watermarks().isEmpty();
+        proposals.add(new Proposal(
+                added, needsWatermarks ? new ReadSet(reads.scope(), getReplica().listWatermarks()) : reads, onChosen));
         owner.requestService();
         group.node().commits().requestFlush();
     }
@@ -141,11 +150,14 @@ public final class Leadership {
     }
 
     /** C2: gets the decisions of earlier leaders chosen under this ballot, and published. */
-    void recoverDecisions(List<Decision> decisions) {
+    void recoverDecisions(Register recovered) {
+        List<Decision> decisions = recovered.decisions();
+        closedGuards.recoverGuards(recovered.guards());
         decisions.forEach(this::addDecision);
         lastDecisionId = decisions.stream().mapToLong(Decision::id).max().orElse(0);
         rounds.startRound(
-                RegisterChange.createWhole(new RegisterVersion(ballot, sequence), decisions),
+                RegisterChange.createWhole(new RegisterVersion(ballot, sequence), decisions)
+                        .withGuards(recovered.guards()),
                 List.of(),
                 List.of(),
                 _ -> decisions.forEach(decision -> handler.publishDecision(this, decision)));
@@ -174,7 +186,11 @@ public final class Leadership {
         while (!positionsByDecisionId.isEmpty()
                 && isCommittedAtQuorum(positionsByDecisionId.firstEntry().getValue())
                 && !isLateExtension(positionsByDecisionId.firstEntry())) {
-            removeDecision(positionsByDecisionId.pollFirstEntry().getKey());
+            Guard guard = removeDecision(positionsByDecisionId.pollFirstEntry().getKey())
+                    .guard();
+            if (guard != null) {
+                closedGuards.addGuard(guard);
+            }
             group.node().commits().requestFlush();
         }
     }
@@ -197,7 +213,27 @@ public final class Leadership {
         }
         var change = new RegisterChange(
                 new RegisterVersion(ballot, sequence), baseSequence, addedDecisions, List.copyOf(removedIds));
+        if (!removedIds.isEmpty()) {
+            change = change.withGuards(closedGuards.takeChange(WriteConflicts.computeHorizon(group.node())));
+        }
         removedIds.clear();
+        // A round with a guard waits for more votes, which must not delay the other proposals.
+        List<StagedProposal> guarded = included.stream()
+                .filter(proposal -> proposal.request.guard() != null)
+                .toList();
+        if (guarded.isEmpty() || guarded.size() == included.size()) {
+            startRound(change, included);
+        } else {
+            startRound(
+                    change,
+                    included.stream()
+                            .filter(proposal -> proposal.request.guard() == null)
+                            .toList());
+            startRound(RegisterChange.createEmpty(change.version()), guarded);
+        }
+    }
+
+    private void startRound(RegisterChange change, List<StagedProposal> included) {
         rounds.startRound(
                 change,
                 included.stream().map(StagedProposal::request).toList(),
@@ -212,11 +248,12 @@ public final class Leadership {
     /** A later leader counts the proposer's vote as clean, so a decision that misses a write of this node never enters the register. */
     private StagedProposal stageProposal(Proposal proposal, List<Decision> addedDecisions) {
         Decision added = proposal.added;
-        var request = new VoteRequest(
-                proposal.reads, added == null || added.isValidated() ? VoteRequest.NO_DECISION : added.id());
-        WriteReport ownReport = handler.reportWrites(getReplica(), request);
+        VoteRequest request = added == null || added.isValidated()
+                ? new VoteRequest(proposal.reads)
+                : new VoteRequest(proposal.reads, added.id(), added.guard());
+        WriteReport ownReport = group.reportWrites(handler, request);
         if (request.hasDecision() && !ownReport.isEmpty()) {
-            request = new VoteRequest(proposal.reads, VoteRequest.NO_DECISION);
+            request = new VoteRequest(proposal.reads);
         } else if (added != null) {
             addDecision(added);
             addedDecisions.add(added);
@@ -264,10 +301,11 @@ public final class Leadership {
         registerBytes += decision.getByteCount();
     }
 
-    private void removeDecision(long decisionId) {
-        registerBytes -= Objects.requireNonNull(decisionsById.remove(decisionId), "the decision is not open")
-                .getByteCount();
+    private Decision removeDecision(long decisionId) {
+        Decision removed = Objects.requireNonNull(decisionsById.remove(decisionId), "the decision is not open");
+        registerBytes -= removed.getByteCount();
         removedIds.add(decisionId);
+        return removed;
     }
 
     /**

@@ -16,7 +16,7 @@ record PendingVote(ConsensusMessage.Accept accept, List<WriteReport> reports) {
         return new PendingVote(
                 accept,
                 accept.requests().stream()
-                        .map(request -> handler.reportWrites(group.replica(), request))
+                        .map(request -> group.reportWrites(handler, request))
                         .toList());
     }
 

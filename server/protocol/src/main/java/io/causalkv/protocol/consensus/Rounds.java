@@ -4,11 +4,14 @@ import io.causalkv.protocol.message.ConsensusMessage;
 import io.causalkv.protocol.message.VoteRequest;
 import io.causalkv.protocol.message.WriteReport;
 import io.causalkv.protocol.model.Ballot;
+import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.model.Register;
 import io.causalkv.protocol.model.RegisterChange;
 import io.causalkv.protocol.model.RegisterVersion;
+import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerRouter;
+import io.causalkv.protocol.node.WriteConflicts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,10 +19,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The second phase of Paxos under one ballot. Any number of rounds can be in flight, and they finish in any order. */
 final class Rounds {
@@ -43,7 +48,16 @@ final class Rounds {
     /** By the number of the last round that must finish first. */
     private final NavigableMap<Long, List<Runnable>> actionsByRoundNumber = new TreeMap<>();
 
+    /** The last round that each peer has accepted. */
+    private final Map<Integer, Long> acceptedRoundNumbersByPeerId = new HashMap<>();
+
     private long lastRoundNumber;
+
+    /** The last round that has added a guard, its monotonic time, and the highest timestamp of all such guards. */
+    private long guardRoundNumber;
+
+    private long guardSentAtMicros;
+    private long maxGuardTimestamp;
 
     Rounds(ConsensusGroup group, Ballot ballot, BooleanSupplier isActive) {
         this.group = group;
@@ -62,6 +76,7 @@ final class Rounds {
         group.logChange(change, () -> {
             if (isActive.getAsBoolean()) {
                 long roundNumber = ++lastRoundNumber;
+                recordGuards(roundNumber, change);
                 roundsByNumber.put(
                         roundNumber,
                         new Round(change.version(), requests, node.getMonotonicMicros(), new TreeMap<>(), onChosen));
@@ -87,14 +102,19 @@ final class Rounds {
         }
         if (!vote.accepted()) {
             resendValue(voterId);
-        } else if (round != null) {
-            round.reportsByVoterId.put(voterId, vote.reports());
-            if (round.reportsByVoterId.size() >= group.getQuorumSize()) {
-                roundsByNumber.remove(vote.roundNumber());
-                round.onChosen.accept(round.reportsByVoterId.values());
-                runDueActions();
-            }
+            return;
         }
+        acceptedRoundNumbersByPeerId.merge(voterId, vote.roundNumber(), Math::max);
+        if (round != null) {
+            round.reportsByVoterId.put(voterId, vote.reports());
+            finishRound(vote.roundNumber(), round);
+        }
+    }
+
+    /** Finishes the rounds that have waited long enough for their last votes. */
+    void finishRounds() {
+        List.copyOf(roundsByNumber.keySet())
+                .forEach(number -> finishRound(number, Objects.requireNonNull(roundsByNumber.get(number))));
     }
 
     /** Runs {@code action} once the rounds that are in flight now have finished, which they may never do. */
@@ -109,6 +129,11 @@ final class Rounds {
         return roundsByNumber.isEmpty();
     }
 
+    /** Returns whether a peer may lack a guard that is still needed. It would admit a conflicting write, and stall its stream. */
+    boolean hasPeerWithoutGuard() {
+        return group.peerIds().stream().anyMatch(this::mayLackGuard);
+    }
+
     boolean hasTimedOut() {
         int timeoutCount = group.peerIds().stream().anyMatch(node.router()::hasSlowMessage)
                 ? PeerRouter.SLOW_LINK_TIMEOUT_COUNT
@@ -121,8 +146,9 @@ final class Rounds {
     void resendAccepts() {
         for (int peerId : group.peerIds()) {
             if (roundsByNumber.values().stream()
-                    .anyMatch(round -> !round.reportsByVoterId.containsKey(peerId)
-                            && group.isResendDue(peerId, round.sentAtMicros))) {
+                            .anyMatch(round -> !round.reportsByVoterId.containsKey(peerId)
+                                    && group.isResendDue(peerId, round.sentAtMicros))
+                    || isGuardResendDue(peerId)) {
                 resendValue(peerId);
             }
         }
@@ -141,7 +167,8 @@ final class Rounds {
                 peerId,
                 new ConsensusMessage.Accept(
                         ++lastRoundNumber,
-                        RegisterChange.createWhole(register.accepted(), register.decisions()),
+                        RegisterChange.createWhole(register.accepted(), register.decisions())
+                                .withGuards(register.guards()),
                         List.of()));
         roundsByNumber.forEach((roundNumber, round) -> {
             if (!round.reportsByVoterId.containsKey(peerId)) {
@@ -153,6 +180,31 @@ final class Rounds {
         });
     }
 
+    private void recordGuards(long roundNumber, RegisterChange change) {
+        Stream.concat(
+                        change.addedDecisions().stream().map(Decision::guard).filter(Objects::nonNull),
+                        change.addedGuards().guards().stream())
+                .forEach(guard -> {
+                    guardRoundNumber = roundNumber;
+                    guardSentAtMicros = node.getMonotonicMicros();
+                    maxGuardTimestamp = Math.max(maxGuardTimestamp, guard.computeMaxTimestamp());
+                });
+    }
+
+    private boolean mayLackGuard(int peerId) {
+        return acceptedRoundNumbersByPeerId.getOrDefault(peerId, 0L) < guardRoundNumber
+                && maxGuardTimestamp > WriteConflicts.computeHorizon(node);
+    }
+
+    /** A member that must copy the register gets no value, and one that does not vote gets few. */
+    private boolean isGuardResendDue(int peerId) {
+        ReplicaStatus status = mayLackGuard(peerId) ? group.peers().findLatestStatus(peerId, group.replica()) : null;
+        long sentAtMicros = Math.max(guardSentAtMicros, resentAtMicrosByPeerId.getOrDefault(peerId, guardSentAtMicros));
+        return status != null
+                && status.getForgottenThrough() == 0
+                && group.isResendDue(peerId, sentAtMicros + node.getTimeoutMicros());
+    }
+
     private void runDueActions() {
         while (!actionsByRoundNumber.isEmpty()
                 && (isIdle()
@@ -160,5 +212,26 @@ final class Rounds {
                                 < roundsByNumber.firstEntry().getKey())) {
             actionsByRoundNumber.pollFirstEntry().getValue().forEach(Runnable::run);
         }
+    }
+
+    private void finishRound(long roundNumber, Round round) {
+        if (round.reportsByVoterId.size() >= group.getQuorumSize() && !awaitsVote(round)) {
+            roundsByNumber.remove(roundNumber);
+            round.onChosen.accept(round.reportsByVoterId.values());
+            runDueActions();
+        }
+    }
+
+    /**
+     * A quorum makes a guard safe. But a write that conflicts with it at another member would stall that member's stream and fail, so the
+     * round waits for the votes that are about to arrive, and the decision yields.
+     */
+    private boolean awaitsVote(Round round) {
+        return round.requests.stream().anyMatch(request -> request.guard() != null)
+                && group.peerIds().stream()
+                        .anyMatch(peerId -> !round.reportsByVoterId.containsKey(peerId)
+                                && group.peers().isResponsive(peerId)
+                                && node.getMonotonicMicros() - round.sentAtMicros
+                                        <= node.getRoundTripMicros(peerId) + node.getTimeoutMicros() / 4);
     }
 }

@@ -161,8 +161,10 @@ final class ShardConsensus {
         } else if (leadership.getRounds().hasTimedOut()) {
             leadership.resign();
         } else {
-            leadership.getRounds().resendAccepts();
-            leadership.closeDecisions();
+            Leadership current = leadership;
+            current.getRounds().resendAccepts();
+            current.closeDecisions();
+            current.getRounds().finishRounds();
         }
     }
 
@@ -176,7 +178,7 @@ final class ShardConsensus {
                     "shard=" + replica.getShard().id() + " ballot="
                             + current.getBallot().position());
             leadership = new Leadership(this, group, service.getHandler(), current.getBallot());
-            leadership.recoverDecisions(current.listOpenDecisions());
+            leadership.recoverDecisions(current.recoverValue());
         }
     }
 
@@ -190,7 +192,10 @@ final class ShardConsensus {
     boolean isIdle() {
         return election == null
                 && successorId == ConsensusService.NO_LEADER
-                && (leadership == null || (leadership.isActive() && leadership.isIdle()))
+                && (leadership == null
+                        || (leadership.isActive()
+                                && leadership.isIdle()
+                                && !leadership.getRounds().hasPeerWithoutGuard()))
                 && (replica.isReplaced() || !ConsensusService.needsService(node, replica));
     }
 

@@ -10,8 +10,10 @@ import io.causalkv.core.Versioned;
 import io.causalkv.core.wire.ContextCodec;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.protocol.model.Ballot;
+import io.causalkv.protocol.model.ClosedGuards;
 import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.model.Entry;
+import io.causalkv.protocol.model.Guard;
 import io.causalkv.protocol.model.Register;
 import io.causalkv.protocol.model.RegisterChange;
 import io.causalkv.protocol.model.RegisterVersion;
@@ -39,6 +41,7 @@ final class ConsensusCodec {
     private static final int EXTENSION_MARKER = 0x80;
     private static final int STATUS_FLAG = 1;
     private static final int TAGGED_FIELDS_FLAG = 2;
+    private static final int GUARD_FLAG = 4;
     private static final int EXTENDED_EXPIRY_TAG = 1;
 
     private ConsensusCodec() {}
@@ -94,7 +97,13 @@ final class ConsensusCodec {
     }
 
     static void writeChange(ByteBuf output, RegisterChange change) {
-        writeExtensionFlags(output, change.statusesById().isEmpty() ? 0 : STATUS_FLAG);
+        writeExtensionFlags(
+                output,
+                (change.statusesById().isEmpty() ? 0 : STATUS_FLAG)
+                        | (change.addedGuards().isEmpty() ? 0 : GUARD_FLAG));
+        if (!change.addedGuards().isEmpty()) {
+            GuardFields.writeGuards(output, change.addedGuards());
+        }
         if (!change.statusesById().isEmpty()) {
             writeList(output, List.copyOf(change.statusesById().entrySet()), (buffer, entry) -> {
                 writeVarLong(buffer, entry.getKey());
@@ -108,7 +117,8 @@ final class ConsensusCodec {
     }
 
     static RegisterChange readChange(ByteBuf input) {
-        int flags = readExtensionFlags(input, STATUS_FLAG);
+        int flags = readExtensionFlags(input, STATUS_FLAG | GUARD_FLAG);
+        ClosedGuards guards = (flags & GUARD_FLAG) == 0 ? ClosedGuards.EMPTY : GuardFields.readGuards(input);
         var statusesById = new LinkedHashMap<Long, Decision.Status>();
         if ((flags & STATUS_FLAG) != 0) {
             readList(input, buffer -> Map.entry(readVarLong(buffer), readStatus(buffer)))
@@ -119,17 +129,25 @@ final class ConsensusCodec {
                 readVarLong(input),
                 readList(input, ConsensusCodec::readDecision),
                 readList(input, ByteBuf::readLong),
+                guards,
                 statusesById);
     }
 
     static void writeRegister(ByteBuf output, Register register) {
+        if (!register.guards().isEmpty()) {
+            writeExtensionFlags(output, GUARD_FLAG);
+            GuardFields.writeGuards(output, register.guards());
+        }
         writeBallot(output, register.promised());
         writeVersion(output, register.accepted());
         writeList(output, register.decisions(), ConsensusCodec::writeDecision);
     }
 
     static Register readRegister(ByteBuf input) {
-        return new Register(readBallot(input), readVersion(input), readList(input, ConsensusCodec::readDecision));
+        ClosedGuards guards =
+                readExtensionFlags(input, GUARD_FLAG) == 0 ? ClosedGuards.EMPTY : GuardFields.readGuards(input);
+        return new Register(
+                readBallot(input), readVersion(input), readList(input, ConsensusCodec::readDecision), guards);
     }
 
     private static void writeAccept(ByteBuf output, ConsensusMessage.Accept accept) {
@@ -140,6 +158,11 @@ final class ConsensusCodec {
             ReadSet.writeReadSet(buffer, request.reads());
             if (hasDecisionIds) {
                 writeVarLong(buffer, request.decisionId());
+                Guard guard = request.guard();
+                buffer.writeBoolean(guard != null);
+                if (guard != null) {
+                    GuardFields.writeGuard(buffer, guard);
+                }
             }
         });
     }
@@ -150,14 +173,25 @@ final class ConsensusCodec {
                 readChange(input),
                 readList(
                         input,
-                        buffer -> new VoteRequest(
-                                ReadSet.readReadSet(buffer),
-                                hasDecisionIds ? readVarLong(buffer) : VoteRequest.NO_DECISION)));
+                        buffer -> hasDecisionIds
+                                ? new VoteRequest(
+                                        ReadSet.readReadSet(buffer),
+                                        readVarLong(buffer),
+                                        buffer.readBoolean() ? GuardFields.readGuard(buffer) : null)
+                                : new VoteRequest(ReadSet.readReadSet(buffer))));
     }
 
     private static void writeDecision(ByteBuf output, Decision decision) {
         boolean hasExpiry = decision.extendedExpiry() != Versioned.NO_EXPIRY;
-        writeExtensionFlags(output, (decision.isValidated() ? 0 : STATUS_FLAG) | (hasExpiry ? TAGGED_FIELDS_FLAG : 0));
+        Guard guard = decision.guard();
+        writeExtensionFlags(
+                output,
+                (decision.isValidated() ? 0 : STATUS_FLAG)
+                        | (hasExpiry ? TAGGED_FIELDS_FLAG : 0)
+                        | (guard == null ? 0 : GUARD_FLAG));
+        if (guard != null) {
+            GuardFields.writeGuard(output, guard);
+        }
         if (!decision.isValidated()) {
             writeStatus(output, decision.status());
             ContextCodec.writeNodeSet(output, decision.voters().nodeIds());
@@ -171,7 +205,8 @@ final class ConsensusCodec {
     }
 
     private static Decision readDecision(ByteBuf input) {
-        int flags = readExtensionFlags(input, STATUS_FLAG | TAGGED_FIELDS_FLAG);
+        int flags = readExtensionFlags(input, STATUS_FLAG | TAGGED_FIELDS_FLAG | GUARD_FLAG);
+        Guard guard = (flags & GUARD_FLAG) == 0 ? null : GuardFields.readGuard(input);
         boolean hasStatus = (flags & STATUS_FLAG) != 0;
         Decision.Status status = hasStatus ? readStatus(input) : Decision.Status.VALIDATED;
         VoterSet voters =
@@ -187,6 +222,7 @@ final class ConsensusCodec {
                     write.items(),
                     write.dependencies(),
                     expiry == 0 ? Versioned.NO_EXPIRY : expiry,
+                    guard,
                     status,
                     voters);
         }

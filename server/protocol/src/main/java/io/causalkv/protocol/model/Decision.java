@@ -4,6 +4,7 @@ import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes of one or more transactions on one partition, which become one stream entry.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param readPosition the leader's lowest {@code decidedThrough} watermark when it read the base versions
  * @param items in ascending key order, up to {@link #MAX_ITEMS} and the bytes of an atomic batch
  * @param extendedExpiry the earliest expiry that it extends or ends, or {@link Versioned#NO_EXPIRY}. From feature level 6
+ * @param guard null if no plain write can conflict with it, as always below feature level 6
  * @param voters empty once it is validated
  */
 public record Decision(
@@ -20,6 +22,7 @@ public record Decision(
         List<WriteItem> items,
         Context dependencies,
         long extendedExpiry,
+        @Nullable Guard guard,
         Status status,
         VoterSet voters) {
     /** What one member knows of the votes on a decision (C5), in ascending order. */
@@ -39,11 +42,15 @@ public record Decision(
 
     /** Creates a decision of feature level 5. */
     public Decision(long id, long readPosition, List<WriteItem> items, Context dependencies) {
-        this(id, readPosition, items, dependencies, Versioned.NO_EXPIRY, Status.VALIDATED, VoterSet.EMPTY);
+        this(id, readPosition, items, dependencies, Versioned.NO_EXPIRY, null, Status.VALIDATED, VoterSet.EMPTY);
     }
 
     public Decision withExtendedExpiry(long expiry) {
-        return new Decision(id, readPosition, items, dependencies, expiry, status, voters);
+        return new Decision(id, readPosition, items, dependencies, expiry, guard, status, voters);
+    }
+
+    public Decision withGuard(@Nullable Guard value) {
+        return new Decision(id, readPosition, items, dependencies, extendedExpiry, value, status, voters);
     }
 
     public Decision withStatus(Status changed) {
@@ -55,6 +62,7 @@ public record Decision(
                         items,
                         dependencies,
                         extendedExpiry,
+                        guard,
                         changed,
                         changed == Status.VALIDATED ? VoterSet.EMPTY : voters);
     }
@@ -71,8 +79,8 @@ public record Decision(
         return items.getFirst().key().getLocator();
     }
 
-    /** See {@link Entry#getByteCount}. */
+    /** See {@link Entry#getByteCount}. A round carries the guard twice. */
     public int getByteCount() {
-        return toEntry(0).getByteCount();
+        return toEntry(0).getByteCount() + (guard == null ? 0 : 2 * guard.getByteCount());
     }
 }

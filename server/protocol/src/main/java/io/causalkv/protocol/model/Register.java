@@ -13,9 +13,14 @@ import java.util.stream.Stream;
  *
  * @param promised the member accepts no change under a lower ballot
  * @param decisions the open decisions at the version {@code accepted}, oldest first
+ * @param guards the other part of that value, from feature level 6
  */
-public record Register(Ballot promised, RegisterVersion accepted, List<Decision> decisions) {
+public record Register(Ballot promised, RegisterVersion accepted, List<Decision> decisions, ClosedGuards guards) {
     public static final Register UNUSED = new Register(Ballot.NONE, RegisterVersion.NONE, List.of());
+
+    public Register(Ballot promised, RegisterVersion accepted, List<Decision> decisions) {
+        this(promised, accepted, decisions, ClosedGuards.EMPTY);
+    }
 
     public boolean isUsed() {
         return promised.isAbove(Ballot.NONE);
@@ -26,7 +31,7 @@ public record Register(Ballot promised, RegisterVersion accepted, List<Decision>
         Ballot ballot = change.version().ballot();
         Register changed = canAccept(change)
                 ? acceptValue(change)
-                : new Register(Ballot.selectHigher(promised, ballot), accepted, decisions);
+                : new Register(Ballot.selectHigher(promised, ballot), accepted, decisions, guards);
         return changed.accepted.ballot().equals(ballot) ? changed.raiseStatuses(change.statusesById()) : changed;
     }
 
@@ -34,7 +39,8 @@ public record Register(Ballot promised, RegisterVersion accepted, List<Decision>
     public Register uniteWith(Register other) {
         boolean isOtherNewer = other.accepted.isAbove(accepted);
         Register newer = isOtherNewer ? other : this;
-        return new Register(Ballot.selectHigher(promised, other.promised), newer.accepted, newer.decisions)
+        return new Register(
+                        Ballot.selectHigher(promised, other.promised), newer.accepted, newer.decisions, newer.guards)
                 .raiseStatuses((isOtherNewer ? this : other).collectStatuses(newer.accepted.ballot()));
     }
 
@@ -46,7 +52,7 @@ public record Register(Ballot promised, RegisterVersion accepted, List<Decision>
     }
 
     public Register mapDecisions(UnaryOperator<Decision> mapper) {
-        return new Register(promised, accepted, decisions.stream().map(mapper).toList());
+        return new Register(promised, accepted, decisions.stream().map(mapper).toList(), guards);
     }
 
     /** Returns the part of the register that a split gives to the shard with {@code locators}. */
@@ -56,7 +62,8 @@ public record Register(Ballot promised, RegisterVersion accepted, List<Decision>
                 accepted,
                 decisions.stream()
                         .filter(decision -> locators.contains(decision.getLocator()))
-                        .toList());
+                        .toList(),
+                guards.selectGuards(locators));
     }
 
     /** Returns the lowest {@link Decision#readPosition}, or {@link Long#MAX_VALUE} if no decision is open. */
@@ -67,7 +74,7 @@ public record Register(Ballot promised, RegisterVersion accepted, List<Decision>
     private Register acceptValue(RegisterChange change) {
         Ballot ballot = change.version().ballot();
         if (change.baseSequence() == RegisterChange.NO_BASE) {
-            return new Register(ballot, change.version(), change.addedDecisions())
+            return new Register(ballot, change.version(), change.addedDecisions(), change.addedGuards())
                     .raiseStatuses(collectStatuses(ballot));
         }
         Set<Long> removedIds = Set.copyOf(change.removedIds());
@@ -75,7 +82,8 @@ public record Register(Ballot promised, RegisterVersion accepted, List<Decision>
         return new Register(
                 ballot,
                 change.version(),
-                Stream.concat(retained, change.addedDecisions().stream()).toList());
+                Stream.concat(retained, change.addedDecisions().stream()).toList(),
+                guards.applyChange(change.addedGuards()));
     }
 
     private Register raiseStatuses(Map<Long, Decision.Status> statusesById) {

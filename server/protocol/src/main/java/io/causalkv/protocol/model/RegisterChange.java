@@ -15,13 +15,14 @@ public record RegisterChange(
         long baseSequence,
         List<Decision> addedDecisions,
         List<Long> removedIds,
+        ClosedGuards addedGuards,
         Map<Long, Decision.Status> statusesById) {
-    /** As {@code baseSequence}, states that {@code addedDecisions} is the whole value. */
+    /** As {@code baseSequence}, states that {@code addedDecisions} and {@code addedGuards} are the whole value. */
     public static final long NO_BASE = 0;
 
     public RegisterChange(
             RegisterVersion version, long baseSequence, List<Decision> addedDecisions, List<Long> removedIds) {
-        this(version, baseSequence, addedDecisions, removedIds, Map.of());
+        this(version, baseSequence, addedDecisions, removedIds, ClosedGuards.EMPTY, Map.of());
     }
 
     public static RegisterChange createWhole(RegisterVersion version, List<Decision> decisions) {
@@ -42,6 +43,10 @@ public record RegisterChange(
     public RegisterChange withStatus(List<Long> decisionIds, Decision.Status status) {
         var statuses = new LinkedHashMap<>(statusesById);
         decisionIds.forEach(id -> statuses.put(id, status));
-        return new RegisterChange(version, baseSequence, addedDecisions, removedIds, statuses);
+        return new RegisterChange(version, baseSequence, addedDecisions, removedIds, addedGuards, statuses);
+    }
+
+    public RegisterChange withGuards(ClosedGuards guards) {
+        return new RegisterChange(version, baseSequence, addedDecisions, removedIds, guards, statusesById);
     }
 }

@@ -2,6 +2,8 @@ package io.causalkv.protocol.node;
 
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.protocol.model.ReplicaStatus;
+import io.causalkv.protocol.state.OriginStream;
+import io.causalkv.protocol.state.RegisterState;
 import io.causalkv.protocol.state.Replica;
 
 /** What the status that a replica sends says about its register from feature level 6. */
@@ -9,11 +11,21 @@ final class RegisterStatus {
     private RegisterStatus() {}
 
     static ReplicaStatus extendStatus(LocalNode node, Replica replica, ReplicaStatus status) {
-        if (!FeatureLevels.hasLevel6(node.getMap())) {
-            return status;
+        ReplicaStatus extended = status;
+        // Only a leader at feature level 6 creates guards, and this node may not have its map yet.
+        for (OriginStream stream : replica.getStreams()) {
+            extended = extended.withExtension(
+                    ReplicaStatus.FIRST_CONFLICT_TAG + stream.getOrigin(),
+                    WriteConflicts.findConflictPosition(node, replica, stream));
         }
-        return status.withExtension(
-                ReplicaStatus.PROMISED_POSITION_TAG,
-                replica.getRegisterState().getRegister().promised().position());
+        if (!FeatureLevels.hasLevel6(node.getMap())) {
+            return extended;
+        }
+        RegisterState state = replica.getRegisterState();
+        long timeMicros = node.clock().isEstablished() ? node.clock().getTimeMicros() : Long.MAX_VALUE;
+        return extended.withExtension(
+                        ReplicaStatus.PROMISED_POSITION_TAG,
+                        state.getRegister().promised().position())
+                .withExtension(ReplicaStatus.FORGOTTEN_THROUGH_TAG, state.findForgottenThrough(timeMicros));
     }
 }

@@ -19,12 +19,34 @@ public final class RegisterState {
     /** The {@code bootId} of a machine that has not rebooted since the node's first start. */
     private static final long FIRST_BOOT_ID = 0;
 
+    private final GuardIndex guards = new GuardIndex();
     private Register register = Register.UNUSED;
     private long verifiedBootId = UNVERIFIED;
+
+    /** See {@link #findForgottenThrough}. Not logged. */
+    private long forgottenThrough;
+
     private @Nullable TaggedFields statusFields;
 
     public Register getRegister() {
         return register;
+    }
+
+    public GuardIndex getGuards() {
+        return guards;
+    }
+
+    /**
+     * Returns 0 unless the member is new or has lost its disk, and has not copied the register since. Otherwise returns the lowest
+     * {@code timeMicros} of such calls, which is above the timestamps of all guards that it may lack.
+     */
+    public long findForgottenThrough(long timeMicros) {
+        if (verifiedBootId != UNVERIFIED) {
+            forgottenThrough = 0;
+        } else if (forgottenThrough == 0 || timeMicros < forgottenThrough) {
+            forgottenThrough = timeMicros;
+        }
+        return forgottenThrough;
     }
 
     /** {@code bootId} changes at each start at which the disk may be an image. */
@@ -44,11 +66,11 @@ public final class RegisterState {
     }
 
     void applyChange(RegisterChange change) {
-        setRegister(register.applyChange(change));
+        setRegister(register.applyChange(change), change.baseSequence() != RegisterChange.NO_BASE);
     }
 
     void applyCopy(LogRecord.RegisterCopied copied, ReplicaPhase phase) {
-        setRegister(register.uniteWith(copied.register()));
+        setRegister(register.uniteWith(copied.register()), false);
         verifiedBootId = phase.isInitialized() ? copied.bootId() : UNVERIFIED;
     }
 
@@ -74,7 +96,9 @@ public final class RegisterState {
     }
 
     void inheritFrom(RegisterState old, LocatorSet locators, ReplicaPhase phase) {
-        setRegister(old.register.selectDecisions(locators));
+        setRegister(old.register.selectDecisions(locators), false);
+        guards.shareStagedGuards(old.guards);
+        forgottenThrough = old.forgottenThrough;
         verifiedBootId = phase.isInitialized() ? old.verifiedBootId : UNVERIFIED;
     }
 
@@ -82,7 +106,8 @@ public final class RegisterState {
         return phase == ReplicaPhase.OPEN ? FIRST_BOOT_ID : UNVERIFIED;
     }
 
-    private void setRegister(Register changed) {
+    private void setRegister(Register changed, boolean extendsGuards) {
+        guards.followRegister(register, changed, extendsGuards);
         register = changed;
         statusFields = null;
     }

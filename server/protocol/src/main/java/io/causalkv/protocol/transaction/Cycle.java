@@ -88,6 +88,7 @@ final class Cycle {
     private final long lossMicros;
 
     private final boolean hasLevel6;
+    private final GuardBuilder guards;
     private final List<Member> members = new ArrayList<>();
     private final SortedMap<Key, WriteItem> writesByKey = new TreeMap<>();
     private final SortedSet<Key> readKeys = new TreeSet<>();
@@ -105,6 +106,7 @@ final class Cycle {
         this.loader = loader;
         lossMicros = AcceptedLossMarker.findPartitionLossMicros(node.state(), firstKey);
         hasLevel6 = FeatureLevels.hasLevel6(node.getMap());
+        guards = new GuardBuilder(node, replica);
     }
 
     List<Member> getMembers() {
@@ -178,12 +180,15 @@ final class Cycle {
         long revision = node.clock().assignPosition(revisionFloor);
         var clock = new EvaluationClock(
                 frontierMicros, Math.max(pending.recordStartTime(revision), context.getTimestamp()), revision);
+        var rows = new PartitionRows(overlaid == null ? states : overlaid, hasAllFields, hasLevel6);
+        long versionFloor = hasLevel6 ? request.bounds().versionFloorMicros() : 0;
         TransactionEvaluator.Evaluation evaluation = TransactionEvaluator.evaluateTransaction(
                 request.transaction(),
-                new PartitionRows(overlaid == null ? states : overlaid, hasAllFields, hasLevel6),
+                rows,
                 clock,
                 new DigestValidity(replica.getMinComplete(), replica.getPurgeHorizon()),
-                base -> ResultVersions.createVersion(replica, base, revision));
+                base -> ResultVersions.raiseVersion(
+                        ResultVersions.createVersion(replica, base, revision), versionFloor));
         if (clock.getAwaitedExpiry() != 0) {
             pending.setAwaitedExpiry(clock.getAwaitedExpiry());
             return new Refusal(
@@ -211,6 +216,7 @@ final class Cycle {
         if (refusal == null) {
             environment.replyBytes().addAndGet(pending.replaceReplyBytes(replyBytes));
             pending.setProvesAbsence(provesAbsence);
+            guards.addWrites(request, evaluation.writes(), rows, frontierMicros);
             readKeys.addAll(scope.keys());
             readsWholePartition |= hasAllFields;
             members.add(new Member(pending, outcome, context, hasWrites, hasWrites || overlaid != null));
@@ -250,9 +256,13 @@ final class Cycle {
     /** Returns null if no member writes. */
     @Nullable
     Decision createDecision(Leadership leadership) {
-        return writesByKey.isEmpty()
-                ? null
-                : leadership.createDecision(replica.getMinComplete(), List.copyOf(writesByKey.values()), dependencies);
+        if (writesByKey.isEmpty()) {
+            return null;
+        }
+        List<WriteItem> items = List.copyOf(writesByKey.values());
+        return leadership
+                .createDecision(replica.getMinComplete(), items, dependencies)
+                .withGuard(hasLevel6 ? guards.createGuard(items) : null);
     }
 
     ReadSet createReadSet() {

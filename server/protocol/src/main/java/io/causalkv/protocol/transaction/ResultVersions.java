@@ -6,6 +6,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.WriteItem;
+import io.causalkv.protocol.model.Guard;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.HoldTable;
@@ -30,6 +31,16 @@ final class ResultVersions {
                 : new Version(base.timestamp(), base.id(), revision);
         checkInvariant(base == null || !base.isNewerThan(version), "a result is below its base");
         return version;
+    }
+
+    /**
+     * V5: returns {@code version}, or the lowest above all plain writes up to {@code floorMicros}, which the session has left
+     * indeterminate. The decision's {@link Guard} keeps the writes between the two from being acknowledged.
+     */
+    static Version raiseVersion(Version version, long floorMicros) {
+        return floorMicros > 0 && version.timestamp() <= floorMicros
+                ? new Version(floorMicros, Long.MAX_VALUE, version.revision())
+                : version;
     }
 
     /** V4: refuses an {@code item} that an import could still overwrite. A higher version would overwrite unseen plain writes. */

@@ -189,7 +189,7 @@ public final class TransactionService implements TransactionHandler {
 
     @Override
     public WriteReport reportWrites(Replica replica, VoteRequest request) {
-        return UnseenWrites.createReport(replica, request.reads());
+        return UnseenWrites.createReport(environment, replica, request);
     }
 
     TransactionEnvironment getEnvironment() {

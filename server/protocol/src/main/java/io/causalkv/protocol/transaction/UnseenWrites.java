@@ -4,12 +4,16 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Locator;
 import io.causalkv.core.Version;
 import io.causalkv.core.WriteItem;
-import io.causalkv.protocol.message.ReadSet;
+import io.causalkv.protocol.message.VoteRequest;
 import io.causalkv.protocol.message.WriteReport;
+import io.causalkv.protocol.model.Entry;
+import io.causalkv.protocol.model.Guard;
 import io.causalkv.protocol.model.ReadScope;
 import io.causalkv.protocol.model.SettledBound;
 import io.causalkv.protocol.model.StreamGap;
 import io.causalkv.protocol.model.Watermarks;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.WriteConflicts;
 import io.causalkv.protocol.read.LatestRead;
 import io.causalkv.protocol.read.PartitionLoader;
 import io.causalkv.protocol.state.OriginStream;
@@ -33,32 +37,52 @@ final class UnseenWrites {
 
     private UnseenWrites() {}
 
-    /** Returns what {@code replica} has of the keys in {@code reads} that the leader's watermarks do not cover. It reads no row. */
-    static WriteReport createReport(Replica replica, ReadSet reads) {
-        var writes = new ArrayList<WriteReport.Write>();
-        var bounds = new ArrayList<SettledBound>();
-        for (Watermarks leader : reads.watermarks()) {
+    /**
+     * Returns what {@code replica} has that the leader's watermarks do not cover: the writes of the keys that it has read, and those that
+     * conflict with its guard. It reads no row.
+     */
+    static WriteReport createReport(TransactionEnvironment environment, Replica replica, VoteRequest request) {
+        ReadScope scope = request.reads().scope();
+        Guard guard = request.guard();
+        if (guard == null && scope.keys().isEmpty()) {
+            return WriteReport.EMPTY;
+        }
+        LocalNode node = environment.node();
+        var report = new UnseenWrites();
+        for (Watermarks leader : request.reads().watermarks()) {
             OriginStream stream =
                     Objects.requireNonNull(replica.findStream(leader.origin()), "the shards are not equal");
+            long partition = guard != null
+                    ? guard.getPartition()
+                    : Locator.toPartition(scope.keys().getFirst().getLocator());
+            List<Entry.Write> uncovered = listUncoveredWrites(stream, leader, partition);
+            if (guard != null && leader.origin() == node.id()) {
+                // They were admitted without the guard.
+                uncovered.addAll(environment.writes().listUnloggedWrites(replica));
+            }
             long bound = mayLackSettledWrites(leader, stream) ? stream.getSettledBound() : 0;
-            for (UnsettledWrite write : listUncoveredWrites(stream, leader, reads.scope())) {
-                for (WriteItem item : write.getEntry().items()) {
-                    if (!reads.scope().containsKey(item.key())) {
+            for (Entry.Write write : uncovered) {
+                boolean isConflicting = guard != null
+                        && WriteConflicts.isGuardable(node, write.items())
+                        && guard.conflictsWith(write.items())
+                        && !isFencedOff(replica, stream, write.position());
+                for (WriteItem item : write.items()) {
+                    if (!isConflicting && !scope.containsKey(item.key())) {
                         continue;
                     }
-                    if (writes.size() < MAX_REPORTED_WRITES) {
-                        writes.add(new WriteReport.Write(
-                                item.key(), item.version(), leader.origin(), write.getPosition()));
+                    if (report.writes.size() < MAX_REPORTED_WRITES) {
+                        report.writes.add(
+                                new WriteReport.Write(item.key(), item.version(), leader.origin(), write.position()));
                     } else {
-                        bound = Math.max(bound, write.getPosition());
+                        bound = Math.max(bound, write.position());
                     }
                 }
             }
             if (bound > 0) {
-                bounds.add(new SettledBound(leader.origin(), bound));
+                report.bounds.add(new SettledBound(leader.origin(), bound));
             }
         }
-        return writes.isEmpty() && bounds.isEmpty() ? WriteReport.EMPTY : new WriteReport(writes, bounds);
+        return report.isEmpty() ? WriteReport.EMPTY : new WriteReport(report.writes, report.bounds);
     }
 
     /** Returns the contents of {@code reports} that may be newer than {@code baseVersions}, which omits absent keys. */
@@ -94,16 +118,24 @@ final class UnseenWrites {
         });
     }
 
-    private static List<UnsettledWrite> listUncoveredWrites(OriginStream stream, Watermarks leader, ReadScope scope) {
-        long partition = Locator.toPartition(scope.keys().getFirst().getLocator());
-        var uncovered = new ArrayList<UnsettledWrite>();
+    private static List<Entry.Write> listUncoveredWrites(OriginStream stream, Watermarks leader, long partition) {
+        var uncovered = new ArrayList<Entry.Write>();
         stream.visitWrites(leader.getGaplessComplete(), write -> {
             if (Locator.toPartition(write.getLocator()) == partition
                     && (write.getPosition() > leader.decidedThrough() || leader.isInsideGap(write.getPosition()))) {
-                uncovered.add(write);
+                uncovered.add(write.getEntry());
             }
         });
         return uncovered;
+    }
+
+    /** A fence passes an undecided write only if nobody has acknowledged it, or if the store has versions that are no older. */
+    private static boolean isFencedOff(Replica replica, OriginStream stream, long position) {
+        UnsettledWrite write = stream.findWrite(position);
+        return write != null
+                && !write.isCommitted()
+                && position > stream.getDecidedThrough()
+                && position <= replica.getReadablePosition(stream);
     }
 
     /** Nothing settles inside an open gap, except at a witness before it knew of the gap. */

@@ -10,6 +10,9 @@ public final class CausalPast {
     /** No read must return it, but the session's later writes must be newer, in case it appears. */
     private @Nullable WriteRecord newestIndeterminate;
 
+    /** The newest of the session's own indeterminate writes, which its transactions must exceed too. Readers do not inherit it. */
+    private @Nullable WriteRecord ownIndeterminate;
+
     /** The keys that a read has found without a value since their newest write. That write must not be shown again. */
     private final BitSet absentKeyIndexes = new BitSet();
 
@@ -27,15 +30,9 @@ public final class CausalPast {
     public CausalPast copyPast() {
         var copy = new CausalPast(newestByKeyIndex.clone());
         copy.newestIndeterminate = newestIndeterminate;
+        copy.ownIndeterminate = ownIndeterminate;
         copy.absentKeyIndexes.or(absentKeyIndexes);
         copy.maxPassedExpiry = maxPassedExpiry;
-        return copy;
-    }
-
-    /** A transaction is not ordered after its session's indeterminate writes, so its readers need not be either. */
-    CausalPast copyWithoutIndeterminate() {
-        CausalPast copy = copyPast();
-        copy.newestIndeterminate = null;
         return copy;
     }
 
@@ -43,7 +40,7 @@ public final class CausalPast {
         for (WriteRecord write : other.newestByKeyIndex) {
             raiseKey(write);
         }
-        addIndeterminate(other.newestIndeterminate);
+        raiseIndeterminate(other.newestIndeterminate);
         other.absentKeyIndexes.stream()
                 .filter(keyIndex -> newestByKeyIndex[keyIndex] == other.newestByKeyIndex[keyIndex])
                 .forEach(absentKeyIndexes::set);
@@ -65,10 +62,20 @@ public final class CausalPast {
                 || absentKeyIndexes.get(keyIndex);
     }
 
-    void addIndeterminate(@Nullable WriteRecord write) {
+    void addIndeterminate(WriteRecord write) {
+        ownIndeterminate = write.isNewerThan(ownIndeterminate) ? write : ownIndeterminate;
+        raiseIndeterminate(write);
+    }
+
+    private void raiseIndeterminate(@Nullable WriteRecord write) {
         if (write != null && write.isNewerThan(newestIndeterminate)) {
             newestIndeterminate = write;
         }
+    }
+
+    @Nullable
+    WriteRecord findOwnIndeterminate() {
+        return ownIndeterminate;
     }
 
     @Nullable

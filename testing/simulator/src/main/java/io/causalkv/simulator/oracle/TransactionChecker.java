@@ -16,6 +16,7 @@ import io.causalkv.core.transaction.TransactionOutcome;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,7 @@ public final class TransactionChecker {
     private final Map<Key, CounterHistory> countersByKey = new TreeMap<>();
     private final Map<ByteBuffer, TransactionRecord> writersByValue = new HashMap<>();
     private final List<Runnable> deferredChecks = new ArrayList<>();
+    private final List<List<WriteItem>> decisionsOfSeveralKeys = new ArrayList<>();
     private int transactionCount;
 
     TransactionChecker(WriteLedger ledger) {
@@ -46,10 +48,11 @@ public final class TransactionChecker {
         deferredChecks.forEach(Runnable::run);
         historiesByKey.values().forEach(KeyHistory::checkUpdates);
         countersByKey.values().forEach(CounterHistory::checkTotal);
+        checkBatches();
     }
 
     TransactionRecord beginTransaction(CausalPast past, Transaction transaction, LongPredicate isTimeReached) {
-        var record = new TransactionRecord(transactionCount++, transaction, past.copyWithoutIndeterminate());
+        var record = new TransactionRecord(transactionCount++, transaction, past.copyPast());
         for (Step step : transaction.steps()) {
             KeyHistory history =
                     historiesByKey.computeIfAbsent(step.key(), key -> new KeyHistory(key, ledger, isTimeReached));
@@ -118,6 +121,9 @@ public final class TransactionChecker {
 
     /** Checks the {@code items} of a decision that has entered a stream. Returns the pasts of those of its transactions that the values identify. */
     CausalPast handlePublication(List<WriteItem> items) {
+        if (items.size() > 1) {
+            decisionsOfSeveralKeys.add(items);
+        }
         CausalPast dependencies = ledger.createEmptyPast();
         List<Key> keys = items.stream().map(WriteItem::key).toList();
         for (WriteItem item : items) {
@@ -142,6 +148,32 @@ public final class TransactionChecker {
         if (!item.version().isNewerThan(floor.version())) {
             throw createViolation(
                     "%s wrote %s at %s; expected a version above %s", writer, item.key(), item.version(), floor);
+        }
+        WriteRecord failed = writer.dependencies.findOwnIndeterminate();
+        if (failed != null && !item.version().isNewerThan(failed.getVersion())) {
+            throw createViolation(
+                    "%s wrote %s at %s, below its session's failed %s", writer, item.key(), item.version(), failed);
+        }
+    }
+
+    /** Checks that a decision and an atomic batch that took effect have one winner at all the keys that they share. */
+    private void checkBatches() {
+        for (List<WriteItem> decision : decisionsOfSeveralKeys) {
+            var winningBatches = new HashSet<List<WriteRecord>>();
+            var losingBatches = new HashSet<List<WriteRecord>>();
+            for (WriteItem result : decision) {
+                for (WriteRecord write : ledger.getWrites(result.key())) {
+                    if (!write.isResult()
+                            && write.batch.stream().anyMatch(item -> item.wasAcknowledged() || item.wasRead)) {
+                        (write.getVersion().isNewerThan(result.version()) ? winningBatches : losingBatches)
+                                .add(write.batch);
+                        if (winningBatches.contains(write.batch) && losingBatches.contains(write.batch)) {
+                            throw createViolation(
+                                    "the %s batch %s splits the decision %s", write.outcome, write.batch, decision);
+                        }
+                    }
+                }
+            }
         }
     }
 

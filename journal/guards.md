@@ -1,0 +1,47 @@
+# Guards
+
+**Problem.** A result has the version of its base (V1), which orders every unseen plain write after it. That is wrong in two cases. A batch between the bases of two keys wins at one and loses at the other.
+And a session's failed put replaces that session's later transaction.
+
+No choice of versions helps. One version for all of a decision's keys, or one above the failed put, overwrites acknowledged writes that the transaction has not seen. One of the pair must not succeed.
+
+## Decision
+
+A decision that can have such conflicts carries a `Guard`: the base and the version of each item. It needs one only if its versions differ or are raised, and the highest is under 42 s old. Transactions on keys without recent plain writes have none.
+
+| rule | where |
+| --- | --- |
+| Each vote reports the conflicting writes, also in a second round, and also those that an origin has admitted and not yet logged | `UnseenWrites` |
+| From its report on, a member refuses a conflicting write with `WRITE_CONFLICT`, and keeps its acknowledgments below one | `WriteConflicts`, `GuardIndex` |
+| The round waits for all responsive members, for at most their round trip and 250 ms | `Rounds` |
+| A closed decision leaves its guard in the register. The leader sends it to members that have missed it | `GuardRetention`, `Rounds` |
+| Above 3 MiB, the oldest guards give way to a floor, up to which every write conflicts | `GuardRetention` |
+| An origin reports no success if the acknowledgment came after the guard's end, or from a new or wiped member that lacks the guards of that time | `AcknowledgmentCheck` |
+
+A quorum of clean votes includes the origin or the follower of every write that commits by an acknowledgment, so safety needs only the first two rules and the last. The wait makes the decision yield to a write that is already logged.
+Only a member that missed the round can log a conflicting write. Its stream then stalls until the failure timeout aborts the write, which is indeterminate.
+
+Fences still use the position that a member may have acknowledged, without the guard's limit. It may have acknowledged a write before the guard arrived.
+
+## Options
+
+| option | result |
+| --- | --- |
+| no wait: a follower rejects the write, its origin aborts it, and the client takes a new version | Rejected on paper. It saves the longest round trip, but an aborted write can still be resubmitted, so it could take effect with two versions |
+| the votes of all members and no withheld acknowledgments; no guard while one is silent | Rejected on paper: a failed put is likeliest while a member is down |
+| guards without raised versions | Rejected on paper: a restarted origin commits the failed put without asking anybody |
+| a full register delays transactions | Rejected on paper: one busy partition would stop the shard for up to 42 s |
+| keys in the guard | Rejected: a decision of 4,096 long keys would not fit in the register. A collision of two digests only refuses a write |
+
+## What remains
+
+An origin that restarts commits its logged writes, because it cannot know whether it has acknowledged them. Survivors also resubmit a dead origin's undecided write once the guard has ended.
+A batch that nobody has acknowledged can thus still split a transaction (`GuardTest.isExpectedToFailToKeepATransactionWholeBesideABatchOfACrashedOrigin`). No acknowledged write is lost.
+A fix needs a restarted origin to abort the writes that all other members prove they never acknowledged, which means aborts inside gaps. It was not built.
+
+Continuous batches from a distant site, beside continuous puts of one of their keys, can make every round of a transaction on those keys report a conflict. It is then refused after 2 s.
+
+## Evidence
+
+The simulator's users now race transactions with batches, and with their own puts that time out in flight. Its checker requires one winner for each batch and decision, and results above their session's failed writes.
+With raised versions and no guards, it found a split batch in `TRANSACTIONS` seed 4, and overwritten acknowledged puts in seeds 7, 10 and 14.

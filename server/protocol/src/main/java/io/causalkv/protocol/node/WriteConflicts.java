@@ -1,0 +1,66 @@
+package io.causalkv.protocol.node;
+
+import io.causalkv.core.Version;
+import io.causalkv.core.WriteItem;
+import io.causalkv.protocol.model.Guard;
+import io.causalkv.protocol.state.GuardIndex;
+import io.causalkv.protocol.state.OriginStream;
+import io.causalkv.protocol.state.Replica;
+import io.causalkv.protocol.state.UnsettledWrite;
+import java.util.List;
+
+/**
+ * C12: no member supports both a decision and a plain write that conflicts with its {@link Guard}. It neither appends nor acknowledges such
+ * a write. A quorum includes one of each write's two copies, so at most one of the two succeeds.
+ */
+public final class WriteConflicts {
+    private WriteConflicts() {}
+
+    /** Returns the timestamp up to which no origin reports a write as committed any more, so that no guard is needed. */
+    public static long computeHorizon(LocalNode node) {
+        return node.clock().getTimeMicros()
+                - getMaxCommitAgeMicros(node)
+                - node.config().maxClockAheadMicros();
+    }
+
+    /** Returns the age by which an origin that runs has committed or aborted a client's write. */
+    public static long getMaxCommitAgeMicros(LocalNode node) {
+        return node.config().maxVersionAgeMicros() + (PeerRouter.SLOW_LINK_TIMEOUT_COUNT + 1) * node.getTimeoutMicros();
+    }
+
+    /** Returns whether {@code items} are a plain write that {@code replica} must not support. An imported item may lose unseen. */
+    public static boolean isConflicting(LocalNode node, Replica replica, List<WriteItem> items) {
+        GuardIndex guards = replica.getRegisterState().getGuards();
+        Version version = items.getFirst().version();
+        return guards.mayHaveConflicts(version.timestamp() - 1)
+                && isGuardable(node, items)
+                && guards.conflictsWith(items);
+    }
+
+    /** Returns whether guards apply to the write of {@code items}. */
+    public static boolean isGuardable(LocalNode node, List<WriteItem> items) {
+        Version version = items.getFirst().version();
+        return !version.isResult()
+                && version.timestamp() > computeHorizon(node)
+                && (items.size() > 1 || !node.state().getHolds().admitsVersion(version));
+    }
+
+    /** Returns the position of the first undecided write of {@code stream} that conflicts, or 0. Acknowledgments stay below it. */
+    public static long findConflictPosition(LocalNode node, Replica replica, OriginStream stream) {
+        UnsettledWrite write = stream.findNextWrite(stream.getDecidedThrough());
+        if (write == null || !replica.getRegisterState().getGuards().mayHaveConflicts(computeHorizon(node))) {
+            return 0;
+        }
+        while (write != null
+                && (write.isCommitted()
+                        || !isConflicting(node, replica, write.getEntry().items()))) {
+            write = stream.findNextWrite(write.getPosition());
+        }
+        return write == null ? 0 : write.getPosition();
+    }
+
+    /** Returns {@code position}, lowered below {@code conflictPosition} unless that is 0. */
+    public static long limitAcknowledgment(long position, long conflictPosition) {
+        return conflictPosition == 0 ? position : Math.min(position, conflictPosition - 1);
+    }
+}

@@ -1,0 +1,70 @@
+package io.causalkv.protocol.transaction;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
+import io.causalkv.core.transaction.PartitionRows;
+import io.causalkv.core.transaction.Receipt;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.model.Guard;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.WriteConflicts;
+import io.causalkv.protocol.state.Replica;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the bases of a cycle's results, from which the {@link Guard} of its decision follows. */
+final class GuardBuilder {
+    private final LocalNode node;
+    private final Replica replica;
+    private final Map<Key, Version> basesByKey = new HashMap<>();
+
+    GuardBuilder(LocalNode node, Replica replica) {
+        this.node = node;
+        this.replica = replica;
+    }
+
+    /** Adds the {@code writes} of {@code request}, which has read {@code rows} at {@code timeMicros}. No plain write has the key of a receipt or a timer. */
+    void addWrites(Request.Transact request, List<WriteItem> writes, PartitionRows rows, long timeMicros) {
+        Receipt receipt = request.transaction().receipt();
+        for (WriteItem write : writes) {
+            if (!PartitionHeader.isTimerKey(write.key())
+                    && (receipt == null || !receipt.key().equals(write.key()))) {
+                basesByKey.computeIfAbsent(
+                        write.key(),
+                        _ -> write.version().timestamp() == request.bounds().versionFloorMicros()
+                                ? computeUnraisedVersion(write, rows, timeMicros)
+                                : write.version());
+            }
+        }
+    }
+
+    /** Returns null if no write that can still commit conflicts with the cycle's {@code writes}. */
+    @Nullable
+    Guard createGuard(List<WriteItem> writes) {
+        long seed = writes.getFirst().version().revision();
+        List<Guard.Item> items = writes.stream()
+                .filter(write -> basesByKey.containsKey(write.key()))
+                .map(write -> Guard.Item.of(write, Objects.requireNonNull(basesByKey.get(write.key())), seed))
+                .toList();
+        Guard guard = Guard.createGuard(writes.getFirst().key(), seed, items);
+        return guard != null && guard.computeMaxTimestamp() > WriteConflicts.computeHorizon(node) ? guard : null;
+    }
+
+    private Version computeUnraisedVersion(WriteItem write, PartitionRows rows, long timeMicros) {
+        Key key = write.key();
+        Versioned row = rows.statesByKey().get(key);
+        Version base = row == null ? null : row.version();
+        return ResultVersions.createVersion(
+                replica,
+                key.getSortKey().length == 0
+                        ? base
+                        : rows.computeMask(key, timeMicros).computeBase(base),
+                write.version().revision());
+    }
+}
