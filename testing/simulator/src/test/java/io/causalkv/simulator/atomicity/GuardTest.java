@@ -24,7 +24,6 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
-import io.causalkv.protocol.transaction.TransactionCounter;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.support.ScriptedCluster;
 import io.causalkv.simulator.support.TransactionCluster;
@@ -152,7 +151,8 @@ class GuardTest {
         cluster.runFor(25 * MILLISECOND);
         CompletableFuture<Reply> transacted = cluster.startTransaction(0, PUT_BOTH);
         cluster.runFor(35 * MILLISECOND);
-        cluster.setDropFilter((senderId, receiverId, message) -> senderId == 2 && receiverId == 0 && message instanceof PeerMessage.Append);
+        cluster.setDropFilter((senderId, receiverId, message) ->
+                senderId == 2 && receiverId == 0 && message instanceof PeerMessage.Append);
         CompletableFuture<Reply> written = cluster.startRequest(2, batch);
         cluster.runFor(200 * MILLISECOND);
         cluster.setDropFilter((_, _, _) -> false);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.transaction.Receipt;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
@@ -17,6 +18,7 @@ import io.causalkv.protocol.message.ConsensusMessage;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.Decision;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.support.ScriptedCluster;
 import io.causalkv.simulator.support.TransactionCluster;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,22 @@ class LoggedVoteTest {
         cluster.runFor(3 * SECOND);
 
         assertThat(cluster.runTransaction(1, PURCHASE).isApplied()).isFalse();
+    }
+
+    @Test
+    void dropsSuchADecisionAfterAChangeOfTheShard() {
+        cluster.setDropFilter((_, receiverId, _) -> receiverId == 0);
+        cluster.sendWrite(1, cluster.createWrite(KEY, "0"));
+        cluster.startTransaction(0, PURCHASE);
+        cluster.runFor(100 * MILLISECOND);
+        ClusterMap split = ScriptedCluster.splitFirstShard(cluster.nodes.getMap());
+        cluster.nodes.commitMap(split);
+        cluster.nodes.getNode(0).runAction(protocol -> protocol.installMap(split));
+        cluster.runFor(100 * MILLISECOND);
+        cluster.setDropFilter((_, _, _) -> false);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(cluster.runTransaction(0, PURCHASE).isApplied()).isFalse();
     }
 
     @Test
