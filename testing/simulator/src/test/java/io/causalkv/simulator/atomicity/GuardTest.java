@@ -147,8 +147,8 @@ class GuardTest {
     /** The leader has an undecided put, so its first round carries no guard. The batch follows that round's votes. */
     @Test
     void reportsAConflictInTheSecondRound() {
-        cluster.startRequest(1, cluster.createWrite(PRICE, "unseen"));
-        cluster.runFor(25 * MILLISECOND);
+        cluster.startRequest(0, cluster.createWrite(PRICE, "unseen"));
+        cluster.runFor(10 * MILLISECOND);
         CompletableFuture<Reply> transacted = cluster.startTransaction(0, PUT_BOTH);
         cluster.runFor(35 * MILLISECOND);
         cluster.setDropFilter((senderId, receiverId, message) ->
