@@ -35,9 +35,12 @@ Fences still use the position that a member may have acknowledged, without the g
 
 ## What remains
 
-An origin that restarts commits its logged writes, because it cannot know whether it has acknowledged them. Survivors also resubmit a dead origin's undecided write once the guard has ended.
-A batch that nobody has acknowledged can thus still split a transaction (`GuardTest.isExpectedToFailToKeepATransactionWholeBesideABatchOfACrashedOrigin`). No acknowledged write is lost.
-A fix needs a restarted origin to abort the writes that all other members prove they never acknowledged, which means aborts inside gaps. It was not built.
+An origin that restarts commits its logged writes, because it cannot know whether it has acknowledged them. If it was down for over 3 s, the fences of the other members prove that they have not, and it aborts such a batch (`WithheldBatches`).
+It still commits the batch if it returns sooner, or while another member is down or dead. Survivors also resubmit a dead origin's undecided write once the guard has ended.
+A batch that nobody has acknowledged can then split a transaction (`GuardTest.isExpectedToFailToKeepATransactionWholeBesideABatchOfAnOriginThatRestartsAtOnce`). No acknowledged write is lost.
+
+Neither remedy was built. Refusing guarded transactions until a silent member is fenced would add 3 s to each failover, and never end beside a dead member.
+Aborting a batch that no peer has received is unsafe without a fence, because a peer that has acknowledged it may have lost its disk.
 
 Continuous batches from a distant site, beside continuous puts of one of their keys, can make every round of a transaction on those keys report a conflict. It is then refused after 2 s.
 

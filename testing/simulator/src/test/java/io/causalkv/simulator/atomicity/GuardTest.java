@@ -239,7 +239,7 @@ class GuardTest {
     @Test
     void ordersATransactionAfterAFailedPutThatACrashedOriginHasLogged() {
         Request.Write failedPut = cluster.createWrite(PRICE, "failed");
-        logAndCrash(failedPut);
+        logAndCrash(failedPut, 5 * SECOND);
         runAfterFailure(failedPut);
         cluster.runFor(10 * SECOND);
 
@@ -266,24 +266,33 @@ class GuardTest {
         }
     }
 
-    /** The origin cannot know whether the batch was acknowledged, so its restart commits it. */
     @Test
-    void isExpectedToFailToKeepATransactionWholeBesideABatchOfACrashedOrigin() {
-        logAndCrash(batch);
+    void abortsABatchThatAFenceHasWithheldWhileItsOriginWasDown() {
+        logAndCrash(batch, 5 * SECOND);
+        cluster.runTransaction(0, PUT_BOTH);
+        cluster.runFor(10 * SECOND);
+
+        assertValues("transaction", "transaction");
+    }
+
+    /** Without a fence, the origin cannot know whether the batch was acknowledged, so its restart commits it. */
+    @Test
+    void isExpectedToFailToKeepATransactionWholeBesideABatchOfAnOriginThatRestartsAtOnce() {
+        logAndCrash(batch, 2 * SECOND);
         cluster.runTransaction(0, PUT_BOTH);
         cluster.runFor(10 * SECOND);
 
         assertValues("transaction", "batch");
     }
 
-    /** Node 2 logs {@code write}, sends it to nobody, and is down for 5 s. */
-    private void logAndCrash(Request.Write write) {
+    /** Node 2 logs {@code write}, sends it to nobody, and is down for {@code downtimeMicros}. */
+    private void logAndCrash(Request.Write write, long downtimeMicros) {
         cluster.setDropFilter((senderId, _, _) -> senderId == 2);
         cluster.startRequest(2, write);
         cluster.runFor(100 * MILLISECOND);
-        cluster.injectFault(NodeAction.KILL, 5 * SECOND, 2);
+        cluster.injectFault(NodeAction.KILL, downtimeMicros, 2);
         cluster.setDropFilter((_, _, _) -> false);
-        cluster.runFor(2 * SECOND);
+        cluster.runFor(SECOND);
     }
 
     private void runAfterFailure(Request.Write failedWrite) {
