@@ -64,6 +64,7 @@ public final class Leadership {
     private long registerBytes;
     private long sequence = 1;
     private long lastDecisionId;
+    private long lastAddedId;
     private boolean started;
     private boolean ended;
 
@@ -297,7 +298,13 @@ public final class Leadership {
     }
 
     private void addDecision(Decision decision) {
-        checkInvariant(decisionsById.put(decision.id(), decision) == null, "a decision was proposed twice");
+        checkInvariant(
+                decision.id() > lastAddedId,
+                "the decision with id=%d follows that with id=%d",
+                decision.id(),
+                lastAddedId);
+        lastAddedId = decision.id();
+        decisionsById.put(decision.id(), decision);
         registerBytes += decision.getByteCount();
     }
 

@@ -7,7 +7,6 @@ import io.causalkv.protocol.model.Register;
 import io.causalkv.protocol.model.RegisterChange;
 import io.causalkv.protocol.model.RegisterVersion;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** This node's answer to an {@code accept}. Its reports precede the log batch, which records those that are empty as clean votes (C5). */
@@ -28,10 +27,7 @@ record PendingVote(ConsensusMessage.Accept accept, List<WriteReport> reports) {
     ConsensusMessage.Vote toMessage(Register register) {
         RegisterVersion version = accept.change().version();
         // A decision may have arrived later in the same batch, with the whole value.
-        Set<Long> cleanIds = Set.copyOf(listCleanIds());
-        boolean isLogged = register.decisions().stream()
-                .noneMatch(
-                        decision -> decision.status() == Decision.Status.PROPOSED && cleanIds.contains(decision.id()));
+        boolean isLogged = listCleanIds().stream().noneMatch(id -> register.hasStatus(id, Decision.Status.PROPOSED));
         return new ConsensusMessage.Vote(
                 version.ballot(),
                 accept.roundNumber(),

@@ -1,6 +1,10 @@
 package io.causalkv.protocol.model;
 
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.LocatorSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,7 +16,7 @@ import java.util.stream.Stream;
  * One member's state of a shard's Paxos register.
  *
  * @param promised the member accepts no change under a lower ballot
- * @param decisions the open decisions at the version {@code accepted}, oldest first
+ * @param decisions the open decisions at the version {@code accepted}, in the order of their ids
  * @param guards the other part of that value, from feature level 6
  */
 public record Register(Ballot promised, RegisterVersion accepted, List<Decision> decisions, ClosedGuards guards) {
@@ -51,6 +55,11 @@ public record Register(Ballot promised, RegisterVersion accepted, List<Decision>
                 : Map.of();
     }
 
+    public boolean hasStatus(long decisionId, Decision.Status status) {
+        int index = findIndex(decisionId);
+        return index >= 0 && decisions.get(index).status() == status;
+    }
+
     public Register mapDecisions(UnaryOperator<Decision> mapper) {
         return new Register(promised, accepted, decisions.stream().map(mapper).toList(), guards);
     }
@@ -87,12 +96,25 @@ public record Register(Ballot promised, RegisterVersion accepted, List<Decision>
     }
 
     private Register raiseStatuses(Map<Long, Decision.Status> statusesById) {
-        return statusesById.isEmpty()
-                ? this
-                : mapDecisions(decision -> {
-                    Decision.Status status = statusesById.getOrDefault(decision.id(), decision.status());
-                    return status.compareTo(decision.status()) > 0 ? decision.withStatus(status) : decision;
-                });
+        if (statusesById.isEmpty()) {
+            return this;
+        }
+        var raised = new ArrayList<>(decisions);
+        statusesById.forEach((id, status) -> {
+            int index = findIndex(id);
+            if (index >= 0 && status.compareTo(raised.get(index).status()) > 0) {
+                raised.set(index, raised.get(index).withStatus(status));
+            }
+        });
+        return new Register(promised, accepted, Collections.unmodifiableList(raised), guards);
+    }
+
+    /** Returns a negative number if no decision has {@code decisionId}. */
+    private int findIndex(long decisionId) {
+        return Collections.binarySearch(
+                decisions,
+                new Decision(decisionId, 0, List.of(), Context.EMPTY),
+                Comparator.comparingLong(Decision::id));
     }
 
     private boolean canAccept(RegisterChange change) {

@@ -5,6 +5,7 @@ import io.causalkv.core.WriteItem;
 import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.model.Guard;
 import io.causalkv.protocol.model.Register;
+import io.causalkv.protocol.model.RegisterChange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,25 +48,37 @@ public final class GuardIndex {
                 || hasConflict(stagedByPartition.get(partition), writes);
     }
 
-    /** {@code extendsClosed} states that the closed guards of {@code previous} begin those of {@code changed}, unless the floor has moved. */
-    void followRegister(Register previous, Register changed, boolean extendsClosed) {
-        List<Guard> closed = changed.guards().guards();
-        int indexedCount = previous.guards().guards().size();
-        if (!extendsClosed || changed.guards().floor() != floor) {
-            closedByPartition.clear();
-            indexedCount = 0;
+    /** Indexes the guards of {@code register} anew. */
+    void indexRegister(Register register) {
+        closedByPartition.clear();
+        register.guards().guards().forEach(guard -> addGuard(closedByPartition, guard));
+        floor = register.guards().floor();
+        indexOpenGuards(register);
+    }
+
+    /** Follows {@code change}, which has taken the register to the new version of {@code register}. */
+    void followChange(RegisterChange change, Register register) {
+        if (change.baseSequence() == RegisterChange.NO_BASE || register.guards().floor() != floor) {
+            indexRegister(register);
+            return;
         }
-        closed.subList(indexedCount, closed.size()).forEach(guard -> addGuard(closedByPartition, guard));
-        floor = changed.guards().floor();
-        openByPartition = changed.decisions().stream()
-                .map(Decision::guard)
-                .filter(Objects::nonNull)
-                .collect(Collectors.groupingBy(Guard::getPartition));
+        change.addedGuards().guards().forEach(guard -> addGuard(closedByPartition, guard));
+        if (!openByPartition.isEmpty()
+                || change.addedDecisions().stream().anyMatch(decision -> decision.guard() != null)) {
+            indexOpenGuards(register);
+        }
     }
 
     /** A vote that was staged for the predecessor is logged for this replica. */
     void shareStagedGuards(GuardIndex predecessor) {
         stagedByPartition = predecessor.stagedByPartition;
+    }
+
+    private void indexOpenGuards(Register register) {
+        openByPartition = register.decisions().stream()
+                .map(Decision::guard)
+                .filter(Objects::nonNull)
+                .collect(Collectors.groupingBy(Guard::getPartition));
     }
 
     private static void addGuard(Map<Long, List<Guard>> guardsByPartition, Guard guard) {

@@ -7,6 +7,7 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.model.Register;
 import io.causalkv.protocol.model.RegisterChange;
+import io.causalkv.protocol.model.RegisterVersion;
 import io.causalkv.protocol.model.ReplicaPhase;
 import io.causalkv.protocol.model.ReplicaStatus;
 import java.util.List;
@@ -66,11 +67,16 @@ public final class RegisterState {
     }
 
     void applyChange(RegisterChange change) {
-        setRegister(register.applyChange(change), change.baseSequence() != RegisterChange.NO_BASE);
+        RegisterVersion previous = register.accepted();
+        setRegister(register.applyChange(change));
+        if (!register.accepted().equals(previous)) {
+            guards.followChange(change, register);
+        }
     }
 
     void applyCopy(LogRecord.RegisterCopied copied, ReplicaPhase phase) {
-        setRegister(register.uniteWith(copied.register()), false);
+        setRegister(register.uniteWith(copied.register()));
+        guards.indexRegister(register);
         verifiedBootId = phase.isInitialized() ? copied.bootId() : UNVERIFIED;
     }
 
@@ -96,7 +102,8 @@ public final class RegisterState {
     }
 
     void inheritFrom(RegisterState old, LocatorSet locators, ReplicaPhase phase) {
-        setRegister(old.register.selectDecisions(locators), false);
+        setRegister(old.register.selectDecisions(locators));
+        guards.indexRegister(register);
         guards.shareStagedGuards(old.guards);
         forgottenThrough = old.forgottenThrough;
         verifiedBootId = phase.isInitialized() ? old.verifiedBootId : UNVERIFIED;
@@ -106,8 +113,7 @@ public final class RegisterState {
         return phase == ReplicaPhase.OPEN ? FIRST_BOOT_ID : UNVERIFIED;
     }
 
-    private void setRegister(Register changed, boolean extendsGuards) {
-        guards.followRegister(register, changed, extendsGuards);
+    private void setRegister(Register changed) {
         register = changed;
         statusFields = null;
     }
