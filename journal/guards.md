@@ -39,7 +39,10 @@ An origin that restarts commits its logged writes, because it cannot know whethe
 It still commits the batch if it returns sooner, or while another member is down or dead. Survivors also resubmit a dead origin's undecided write once the guard has ended.
 A batch that nobody has acknowledged can then split a transaction (`GuardTest.isExpectedToFailToKeepATransactionWholeBesideABatchOfAnOriginThatRestartsAtOnce`). No acknowledged write is lost.
 
-Neither remedy was built. Refusing guarded transactions until a silent member is fenced would add 3 s to each failover, and never end beside a dead member.
+A restart can also commit a failed write between a base and a raised result. The result wins, as it must, but a get can return that write first, although the transaction has not seen it.
+The simulator's checker reports this as an overwritten version, and has no exemption for it. It did so in one of about 2,000 `TRANSACTIONS` seeds.
+
+Two remedies were rejected on paper. Refusing guarded transactions until a silent member is fenced would add 3 s to each failover, and never end beside a dead member.
 Aborting a batch that no peer has received is unsafe without a fence, because a peer that has acknowledged it may have lost its disk.
 
 Continuous batches from a distant site, beside continuous puts of one of their keys, can make every round of a transaction on those keys report a conflict. It is then refused after 2 s.
