@@ -17,6 +17,7 @@ import io.causalkv.core.wire.Request;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,18 @@ public final class HashSweep {
     private final long settledPosition;
     private final Key headerKey;
     private final Key timerKey;
+    private final BooleanSupplier isImportActive;
     private final Runnable onEnd;
 
-    private HashSweep(ClientEngine engine, Key partition, long dueMicros, long settledPosition, Runnable onEnd) {
+    private HashSweep(
+            ClientEngine engine,
+            Key partition,
+            long dueMicros,
+            long settledPosition,
+            BooleanSupplier isImportActive,
+            Runnable onEnd) {
         this.engine = engine;
+        this.isImportActive = isImportActive;
         this.onEnd = onEnd;
         this.dueMicros = dueMicros;
         this.settledPosition = settledPosition;
@@ -50,10 +59,16 @@ public final class HashSweep {
      *
      * @param dueMicros a time that the frontier has passed, at which the mask is computed
      * @param settledPosition every replica has all writes of the partition whose write time is at or below it
+     * @param isImportActive whether a replica of the partition knows of an unfinished import or restore, which ends the sweep
      */
     public static void sweepHash(
-            ClientEngine engine, Key partition, long dueMicros, long settledPosition, Runnable onEnd) {
-        var sweep = new HashSweep(engine, partition, dueMicros, settledPosition, onEnd);
+            ClientEngine engine,
+            Key partition,
+            long dueMicros,
+            long settledPosition,
+            BooleanSupplier isImportActive,
+            Runnable onEnd) {
+        var sweep = new HashSweep(engine, partition, dueMicros, settledPosition, isImportActive, onEnd);
         sweep.readReservedRows(rows ->
                 sweep.sweepPage(rows.mask, new KeyRange(partition.withSortKey(new byte[] {0}), null)));
     }
@@ -84,8 +99,7 @@ public final class HashSweep {
             if (steps.isEmpty()) {
                 continuation.run();
             } else {
-                engine.runTransaction(
-                        session, new Transaction(List.of(), steps), continueWith(outcome -> continuation.run()));
+                runTransaction(new Transaction(List.of(), steps), continuation);
             }
         }));
     }
@@ -115,7 +129,16 @@ public final class HashSweep {
                         List.of(
                                 new Step.Put(headerKey, value),
                                 new Step.Put(timerKey, new byte[0], new Expiration(expiry, false))));
-        engine.runTransaction(session, reset, continueWith(outcome -> onEnd.run()));
+        runTransaction(reset, onEnd);
+    }
+
+    /** A result's version can exceed those of an import that began after the expiry or the deletion, and would delete its items. */
+    private void runTransaction(Transaction transaction, Runnable continuation) {
+        if (isImportActive.getAsBoolean()) {
+            onEnd.run();
+        } else {
+            engine.runTransaction(session, transaction, continueWith(outcome -> continuation.run()));
+        }
     }
 
     private <T> Callback<T> continueWith(Consumer<T> step) {

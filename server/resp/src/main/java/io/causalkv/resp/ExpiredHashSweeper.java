@@ -6,6 +6,7 @@ import io.causalkv.protocol.host.VersionStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Starts a {@link HashSweep} for each hash that has expired, or whose partition tombstone masks a row. The store reports a hash
@@ -17,6 +18,9 @@ final class ExpiredHashSweeper {
 
     private final RespServer server;
     private final Set<Key> activePartitions = new HashSet<>();
+
+    /** It only reads the protocol's state, on the event loop that owns it. */
+    private BooleanSupplier isImportActive = () -> true;
 
     ExpiredHashSweeper(RespServer server) {
         this.server = server;
@@ -35,8 +39,10 @@ final class ExpiredHashSweeper {
     private void pollTimers() {
         server.queryProtocol(
                 protocol -> {
+                    isImportActive =
+                            () -> !protocol.getPurgeHolds().getActiveHolds().isEmpty();
                     var timers = new ArrayList<VersionStore.DueTimer>();
-                    while (activePartitions.size() < MAX_PARALLEL_SWEEPS) {
+                    while (activePartitions.size() < MAX_PARALLEL_SWEEPS && !isImportActive.getAsBoolean()) {
                         VersionStore.DueTimer timer =
                                 protocol.getInspector().getStore().pollDueTimer();
                         if (timer == null) {
@@ -54,6 +60,7 @@ final class ExpiredHashSweeper {
                                 timer.partition(),
                                 timer.dueMicros(),
                                 timer.settledPosition(),
+                                isImportActive,
                                 () -> {
                                     activePartitions.remove(timer.partition());
                                     pollTimers();

@@ -1,5 +1,6 @@
 package io.causalkv.simulator.convergence;
 
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static io.causalkv.simulator.support.HashCluster.ALL_ITEMS;
 import static io.causalkv.simulator.support.HashCluster.TOMBSTONE_KEY;
@@ -11,12 +12,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.Fault;
@@ -120,6 +123,25 @@ final class HashSweepTest {
                         .getLastResult()
                         .number())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void deletesNoFieldOfLaterImport() {
+        hash.deleteHash(1, hash.putFields(1, Context.EMPTY, "a"));
+        hash.cluster.runFor(100 * MILLISECOND);
+        long timestamp = getTime();
+        PurgeHold hold = PurgeHold.createActive("carts", "", timestamp, timestamp, 1);
+        hash.cluster
+                .nodes
+                .getNode(1)
+                .runAction(protocol -> protocol.getPurgeHolds().mergeHold(hold));
+        SimulatedSweeper.startSweeps(hash.cluster);
+        hash.cluster.runFor(PURGE_MICROS);
+
+        Context context = hash.cluster.sendWrite(
+                1, new Request.Write(0, toField("a"), new byte[1], new Version(timestamp, 0), Context.EMPTY));
+
+        assertThat(hash.readHash(2, context)).containsExactly("a");
     }
 
     private void holdTombstones() {

@@ -26,6 +26,11 @@ public final class SimulatedSweeper {
                             timer.partition(),
                             timer.dueMicros(),
                             timer.settledPosition(),
+                            () -> !node.isRunning()
+                                    || !node.getProtocol()
+                                            .getPurgeHolds()
+                                            .getActiveHolds()
+                                            .isEmpty(),
                             () -> {});
                 }
             });
