@@ -29,7 +29,8 @@ A scan masks stored rows early to save memory. That assumed that a passed expiry
 
 ## What remains
 
-- A replica that missed the `Accept` of a leader which then failed can report the expiry that the recovered decision extends. So can a listing of keys.
+- A replica that missed the `Accept` of a leader which then failed can report the expiry that the recovered decision extends. It cannot tell that case from one without
+  any transaction, so a fix needs the votes of all members for an extension, or a round before each report of an expiry. So can a listing of keys.
 - The retry of a write can be early by its own transit time, if the client was suspended for less than that just before the call, and the first reply was lost.
 - The client's cache measures a reply's age on the monotonic clock, so after a suspension it can serve an expired value for up to 600 ms. No clock of that machine shows the suspension.
   The only remedy is to cache no value that expires, and such a read is causally consistent.

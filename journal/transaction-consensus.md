@@ -66,7 +66,7 @@ A decision closes once a quorum knows its commit. A new leader first reaches the
 | V1 | It has the base's timestamp and id, and the leader's time as its **revision**, so no plain write lies between the two |
 | V2 | If the base is absent or below the position that all replicas have settled, minus the maximum version age, the timestamp is that position |
 | V3 | An open decision holds the purge horizon below the watermarks at which it was evaluated (`ResubmissionBarrier`) |
-| V4 | A result that an unfinished import could overwrite is refused |
+| V4 | A result, also the delete of an absent item, that an unfinished import could overwrite is refused |
 | V5 | If that is not above the session's indeterminate writes, it is raised above them, under a [guard](guards.md) |
 
 A result depends on its sessions' contexts and on all that they read, except the single writes that it replaces.

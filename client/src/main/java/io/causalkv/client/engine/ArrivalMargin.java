@@ -22,7 +22,7 @@ final class ArrivalMargin {
         return Math.max(Expiration.MIN_ARRIVAL_MARGIN_MICROS, raisedMicros >> halvingCount);
     }
 
-    /** Records the refusal of an attempt that had the margin {@code usedMicros}. */
+    /** Records the refusal of an attempt whose margin, or whose measured delay if that is more, was {@code usedMicros}. */
     void recordRefusal(long usedMicros, long nowMicros) {
         raisedMicros = Math.max(getMarginMicros(nowMicros), Math.min(2 * usedMicros, maxMicros));
         raisedAtMicros = nowMicros;

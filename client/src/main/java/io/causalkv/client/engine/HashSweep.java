@@ -85,12 +85,13 @@ public final class HashSweep {
                         PartitionMask.computeMask(toState(rows.get(0)), toState(rows.get(2)), dueMicros)))));
     }
 
-    /** A transaction deletes each masked field that it reads, and leaves one that has been written again. */
+    /** A masked field is absent, unless it has been written again. */
     private void sweepPage(PartitionMask mask, KeyRange range) {
         engine.scanRange(session, range, MAX_PAGE_ITEMS, Request.ScanMode.UNMASKED, continueWith(page -> {
             List<Step> steps = page.items().stream()
                     .filter(item -> mask.masksItem(item.key(), Objects.requireNonNull(item.version())))
-                    .<Step>map(item -> new Step.Read(item.key(), false))
+                    .<Step>map(item ->
+                            new Step.Try(List.of(new Condition.Absent(item.key())), new Step.Delete(item.key())))
                     .toList();
             KeyRange remainingRange = page.remainingRange();
             Runnable continuation = remainingRange == null

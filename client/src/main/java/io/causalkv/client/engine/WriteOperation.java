@@ -47,8 +47,13 @@ final class WriteOperation extends Operation {
     private boolean isImport;
     private boolean mayBeStored;
 
-    /** How long the next attempt is expected to take to reach its node, at most. */
+    /** How long the first byte of the next attempt is expected to take to reach its node, at most. */
     private long transitMicros;
+
+    /** When the latest attempt was sent, and how long an attempt that was refused as late has taken. */
+    private long sentMicros;
+
+    private long lateAttemptMicros;
 
     /** The {@link ArrivalMargin} of the items. */
     private long marginMicros;
@@ -171,10 +176,8 @@ final class WriteOperation extends Operation {
     @Override
     void prepareAttempt(Attempt attempt) {
         NodeLink link = attempt.link;
-        transitMicros = link.getHandshakeMicros()
-                + link.getRoundTripMicros()
-                + link.getDelayMicros()
-                + byteCount / BYTES_PER_MICROSECOND;
+        sentMicros = attempt.sentMicros;
+        transitMicros = link.getHandshakeMicros() + link.getRoundTripMicros() + link.getDelayMicros();
     }
 
     @Override
@@ -196,8 +199,9 @@ final class WriteOperation extends Operation {
             dispatcher.recordValueSize(mutation.key().getLocator(), getValueSize(mutation));
         }
         // A repetition keeps the expiry, so its deadline only proves that the client's time was right.
-        long arrivalDeadlineMicros =
-                countOffsetMicros == null ? 0 : nowMicros + countOffsetMicros + (isRepetition ? transitMicros : 0);
+        long arrivalDeadlineMicros = countOffsetMicros == null
+                ? 0
+                : nowMicros + countOffsetMicros + (isRepetition ? Math.max(transitMicros, lateAttemptMicros) : 0);
         boolean isBackdated = !isImport && getVersion().timestamp() <= context.getMaxPosition();
         return new Request.Write(id, items, context, isBackdated, arrivalDeadlineMicros);
     }
@@ -245,8 +249,11 @@ final class WriteOperation extends Operation {
     @Override
     void recordAttemptFailure(ErrorCode code, boolean mayHaveRun) {
         mayBeStored |= mayHaveRun;
-        if (code == ErrorCode.DEADLINE_PASSED && !mayBeStored) {
-            dispatcher.arrivalMargin.recordRefusal(marginMicros, dispatcher.host.getMonotonicMicros());
+        if (code == ErrorCode.DEADLINE_PASSED) {
+            long nowMicros = dispatcher.host.getMonotonicMicros();
+            lateAttemptMicros = Math.max(lateAttemptMicros, nowMicros - sentMicros);
+            dispatcher.arrivalMargin.recordRefusal(
+                    Math.max(marginMicros, nowMicros - sentMicros - transitMicros), nowMicros);
         }
         CompactOperation.compactIfRefused(this, session, code);
     }

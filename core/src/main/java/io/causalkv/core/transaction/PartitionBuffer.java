@@ -36,7 +36,10 @@ final class PartitionBuffer {
     private final SortedMap<Key, WriteItem> writes = new TreeMap<>();
     private final Set<Key> writtenFieldKeys = new HashSet<>();
 
-    /** Fields that {@link #storedMask} masks. Each gets a tombstone whatever the outcome, which is how a sweeper removes them. */
+    /**
+     * Below feature level 6, the masked fields that were read. Each gets a tombstone whatever the outcome, which is how a sweeper of
+     * release 0.4.0 removes them.
+     */
     private final Set<Key> maskedKeys = new LinkedHashSet<>();
 
     private final PartitionMask storedMask;
@@ -73,7 +76,7 @@ final class PartitionBuffer {
     /** Returns null if the item is absent, deleted, expired or masked. */
     @Nullable
     WriteItem findItem(Key key) {
-        if (isMaskedInStore(key)) {
+        if (!stored.hasLevel6() && isMaskedInStore(key)) {
             maskedKeys.add(key);
         }
         return findLiveItem(key);

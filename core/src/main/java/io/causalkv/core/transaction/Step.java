@@ -72,7 +72,7 @@ public sealed interface Step {
     record DescribePartition(Key key) implements Step {}
 
     /**
-     * Ends the expiry of the fields if there is none, as every step does before it writes a field. It works on a partition of any
+     * Ends the expiry of the fields if there is none, as every step does before it puts a field. It works on a partition of any
      * size. From feature level 6.
      */
     record RemoveExpiryIfEmpty(Key key) implements Step {}

@@ -32,7 +32,7 @@ public final class TransactionEvaluator {
      * What a leader answers and publishes.
      *
      * @param writes in ascending key order, within the limits of a batch. Even if the outcome is not applied, they have
-     *     the receipt, and tombstones of the masked fields that were read
+     *     the receipt, and below feature level 6 the tombstones of the masked fields that were read
      * @param needsOtherFields if true, the evaluation is invalid. The partition has an expiry, and the rows do not show whether it
      *     has a live field
      */
@@ -198,7 +198,7 @@ public final class TransactionEvaluator {
             return describePartition();
         } else if (action instanceof Step.RemoveExpiryIfEmpty) {
             return createResult(Status.DONE, 0);
-        } else if (!(action instanceof Step.Read)) {
+        } else if (!(action instanceof Step.Read || action instanceof Step.Delete)) {
             prepareWrite(action.key());
         }
         return runItemStep(action, partition.findItem(action.key()));

@@ -5,6 +5,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.protocol.consensus.ConsensusService;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.model.Entry;
 import io.causalkv.protocol.model.HeldEntry;
 import io.causalkv.protocol.node.LocalNode;
@@ -55,6 +56,20 @@ public final class NodeInspector {
 
     public VersionStore getStore() {
         return node.host().store();
+    }
+
+    /** Returns the open decisions of the shard of {@code key}. */
+    public List<Decision> listOpenDecisions(Key key) {
+        Replica replica = node.state().findReplicaByLocator(key.getLocator());
+        return replica == null
+                ? List.of()
+                : replica.getRegisterState().getRegister().decisions();
+    }
+
+    /** Returns whether this node may vote on the transactions of {@code key}. */
+    public boolean isVoter(Key key) {
+        Replica replica = node.state().findReplicaByLocator(key.getLocator());
+        return replica != null && replica.isInitialized() && !ConsensusService.awaitsRegisterCopy(node, replica);
     }
 
     public List<ShardCondition> listShardConditions() {

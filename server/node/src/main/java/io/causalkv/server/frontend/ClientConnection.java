@@ -150,6 +150,8 @@ final class ClientConnection
                     scheduleTurn();
                     break;
                 }
+                long transferNanos =
+                        incompleteSinceNanos == NEVER ? 0 : scheduler.readRunningTime() - incompleteSinceNanos;
                 incompleteSinceNanos = NEVER;
                 if (tryShedRequest()) {
                     continue; // The reply's bytes count toward the turn.
@@ -157,7 +159,7 @@ final class ClientConnection
                 if (count++ % PREFETCH_REQUEST_COUNT == 0) {
                     frontend.rowPrefetcher().accept(requests.peekGetKeys(PREFETCH_REQUEST_COUNT));
                 }
-                serveRequest();
+                serveRequest(transferNanos);
             }
         } catch (InvalidInputException e) {
             // The frame's length is past the limit, so the rest of the stream cannot be trusted.
@@ -210,7 +212,8 @@ final class ClientConnection
         return true;
     }
 
-    private void serveRequest() {
+    /** {@code transferNanos} is how long the next request has been incomplete. */
+    private void serveRequest(long transferNanos) {
         long requestId = requests.peekRequestId();
         if (requests.isDataRequest()) {
             scheduler.countUser(principal);
@@ -222,6 +225,15 @@ final class ClientConnection
         } catch (InvalidInputException e) {
             sendFailure(requestId, e.getCode(), String.valueOf(e.getMessage()));
             return;
+        }
+        if (transferNanos > 0 && request instanceof Request.Write write && write.deadlineMicros() != 0) {
+            // The first byte already proves the client's time, so a slow link does not make a large write late.
+            request = new Request.Write(
+                    write.id(),
+                    write.items(),
+                    write.context(),
+                    write.backdated(),
+                    write.deadlineMicros() + transferNanos / 1000);
         }
         requestsInFlight++;
         // OVERLOADED would state that the request had no effect.

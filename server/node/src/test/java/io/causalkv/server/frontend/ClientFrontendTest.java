@@ -49,6 +49,7 @@ class ClientFrontendTest {
 
     private long requestCostNanos = REQUEST_COST_NANOS;
     private long prefetchCount;
+    private Request lastRequest = new Request.Ping(0);
     private Executor replyExecutor = Runnable::run;
     private LongFunction<Reply> replyFactory = id -> new Reply.Done(id, Context.EMPTY);
     private final NodeLoop loop = new NodeLoop("unused", EventLoops.createHandlerFactory());
@@ -192,6 +193,30 @@ class ClientFrontendTest {
     }
 
     @Test
+    void judgesTheDeadlineOfAWriteByItsFirstByte() throws InterruptedException {
+        var item = new WriteItem(Key.of("k", "large"), new Version(1, 0), new byte[1000], 2);
+        ByteBuf frame = Unpooled.buffer();
+        Frames.writeFrame(
+                frame, RequestCodec::writeRequest, new Request.Write(1, List.of(item), Context.EMPTY, false, 1));
+        var client = new TestClient();
+        client.connection.handleChunk(Unpooled.copiedBuffer(frame.readSlice(100)));
+        runIteration();
+        long startNanos = admission.scheduler().readRunningTime();
+        while (admission.scheduler().readRunningTime() - startNanos < 5_000_000) {
+            Thread.sleep(1);
+            runIteration();
+        }
+
+        client.connection.handleChunk(frame);
+        runIteration();
+
+        assertThat(lastRequest)
+                .isInstanceOfSatisfying(
+                        Request.Write.class,
+                        write -> assertThat(write.deadlineMicros()).isGreaterThan(5000));
+    }
+
+    @Test
     void endsATurnOfSlowRequestsEarly() {
         requestCostNanos = 1_000_000;
         var client = new TestClient();
@@ -285,6 +310,7 @@ class ClientFrontendTest {
     }
 
     private void handleSlowly(Request request, Principal principal, Consumer<Reply> onReply) {
+        lastRequest = request;
         long endNanos = System.nanoTime() + requestCostNanos;
         while (System.nanoTime() < endNanos) {
             Thread.onSpinWait();

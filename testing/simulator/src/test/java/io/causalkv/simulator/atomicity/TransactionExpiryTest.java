@@ -23,8 +23,10 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.support.ScriptedCluster;
+import io.causalkv.simulator.support.SimulatedSweeper;
 import io.causalkv.simulator.support.TransactionCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +44,7 @@ class TransactionExpiryTest {
     private static final Key OTHER_FIELD = createItemKey(1);
     private static final Transaction INCREMENT = Transaction.of(new Step.Add(FIELD, 1));
 
-    private final TransactionCluster cluster = TransactionCluster.startWithLeader(ProtocolConfig.DEFAULT);
+    private TransactionCluster cluster = TransactionCluster.startWithLeader(ProtocolConfig.DEFAULT);
 
     @Test
     void showsEqualExpiriesTogether() {
@@ -241,6 +243,44 @@ class TransactionExpiryTest {
                 .noneMatch(reply ->
                         reply instanceof Reply.Page page && page.items().isEmpty());
         assertThat(cluster.getValue(1, FIELD, Context.EMPTY)).isEqualTo("5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void showsTheExpiryOfACommittedExtensionThatStaysOpen(boolean isHash) {
+        long expiry = createExpiringField(isHash);
+        var later = new Expiration(expiry + 5 * SECOND, false);
+        cluster.runTransaction(
+                0,
+                Transaction.of(isHash ? new Step.ExpirePartition(KEY, later, true) : new Step.SetExpiry(FIELD, later)));
+        cluster.setDropFilter((_, _, message) -> message instanceof PeerMessage.Consensus);
+
+        runUntilTime(later.micros() + SECOND);
+
+        assertThat(cluster.nodes.getNode(1).getProtocol().getInspector().listOpenDecisions(KEY))
+                .isNotEmpty();
+        assertThat(cluster.getValue(1, FIELD, Context.EMPTY)).isNull();
+        assertThat(cluster.sendRequest(1, new Request.Scan(0, new KeyRange(KEY, null), 10, Context.EMPTY, false)))
+                .isInstanceOf(Reply.Page.class);
+    }
+
+    @Test
+    void keepsAnImportedFieldThatArrivesLongAfterTheExpiryOfItsHash() {
+        cluster = TransactionCluster.startWithLeader(TransactionCluster.SHORT_AGE_CONFIG);
+        SimulatedSweeper.startSweeps(cluster);
+        runUntilTime(createHash(SECOND) + 200 * MILLISECOND);
+        Request.Write imported = cluster.createWrite(FIELD, "imported");
+        long timestamp = imported.version().timestamp();
+        cluster.nodes
+                .getNode(0)
+                .runAction(protocol -> protocol.getPurgeHolds()
+                        .mergeHold(PurgeHold.createActive("catalog", "", timestamp, timestamp, 1)));
+        cluster.runFor(TransactionCluster.PURGE_MICROS);
+        assertThat(cluster.getLatest(0, FIELD)).isNull();
+
+        cluster.sendWrite(0, imported);
+
+        cluster.assertValueEverywhere(FIELD, "imported");
     }
 
     @Test
