@@ -40,7 +40,7 @@ It still commits the batch if it returns sooner, or while another member is down
 A batch that nobody has acknowledged can then split a transaction (`GuardTest.isExpectedToFailToKeepATransactionWholeBesideABatchOfAnOriginThatRestartsAtOnce`). No acknowledged write is lost.
 
 A restart can also commit a failed write between a base and a raised result. The result wins, as it must, but a get can return that write first, although the transaction has not seen it.
-The simulator's checker reports this as an overwritten version, and has no exemption for it. It did so in one of about 2,000 `TRANSACTIONS` seeds.
+The simulator's checker reports this as an overwritten version, and has no exemption for it. It did so in one of more than 1,300 `TRANSACTIONS` seeds.
 
 Two remedies were rejected on paper. Refusing guarded transactions until a silent member is fenced would add 3 s to each failover, and never end beside a dead member.
 Aborting a batch that no peer has received is unsafe without a fence, because a peer that has acknowledged it may have lost its disk.

@@ -53,6 +53,9 @@ final class Rounds {
 
     private long lastRoundNumber;
 
+    /** The rounds that wait for the own vote to be logged. They need ticks for their timeout too. */
+    private int stagedRoundCount;
+
     /** The last round that has added a guard, its monotonic time, and the highest timestamp of all such guards. */
     private long guardRoundNumber;
 
@@ -73,7 +76,9 @@ final class Rounds {
             List<VoteRequest> requests,
             List<WriteReport> ownReports,
             Consumer<Collection<List<WriteReport>>> onChosen) {
+        stagedRoundCount++;
         group.logChange(change, () -> {
+            stagedRoundCount--;
             if (isActive.getAsBoolean()) {
                 long roundNumber = ++lastRoundNumber;
                 recordGuards(roundNumber, change);
@@ -126,7 +131,7 @@ final class Rounds {
     }
 
     boolean isIdle() {
-        return roundsByNumber.isEmpty();
+        return roundsByNumber.isEmpty() && stagedRoundCount == 0;
     }
 
     /** Returns whether a peer may lack a guard that is still needed. It would admit a conflicting write, and stall its stream. */
@@ -138,7 +143,7 @@ final class Rounds {
         int timeoutCount = group.peerIds().stream().anyMatch(node.router()::hasSlowMessage)
                 ? PeerRouter.SLOW_LINK_TIMEOUT_COUNT
                 : ROUND_TIMEOUT_COUNT;
-        return !isIdle()
+        return !roundsByNumber.isEmpty()
                 && node.getMonotonicMicros() - roundsByNumber.firstEntry().getValue().sentAtMicros
                         > timeoutCount * node.getTimeoutMicros();
     }
@@ -207,7 +212,7 @@ final class Rounds {
 
     private void runDueActions() {
         while (!actionsByRoundNumber.isEmpty()
-                && (isIdle()
+                && (roundsByNumber.isEmpty()
                         || actionsByRoundNumber.firstKey()
                                 < roundsByNumber.firstEntry().getKey())) {
             actionsByRoundNumber.pollFirstEntry().getValue().forEach(Runnable::run);

@@ -120,11 +120,31 @@ class LoggedVoteTest {
                 && replies.add(reply));
         cluster.startTransaction(0, PURCHASE);
         cluster.runFor(10 * MILLISECOND);
-        var request = new PeerMessage.Consensus(cluster.nodes.getShard(KEY), new ConsensusMessage.CopyRequest(1));
-        cluster.nodes.getNode(0).runAction(protocol -> protocol.handleMessage(1, request));
+        deliverMessage(1, 0, new ConsensusMessage.CopyRequest(1));
         cluster.runUntil(() -> !replies.isEmpty(), SECOND);
 
         assertThat(replies.getFirst().register().decisions()).singleElement().matches(Decision::isValidated);
+    }
+
+    /** The disk stalls make a tick of node 1 end while it logs the first round of its leadership. */
+    @Test
+    void answersARequestForACopyAfterAFirstRoundThatGetsNoVote() {
+        var replies = new ArrayList<ConsensusMessage.CopyReply>();
+        cluster.setDropFilter((senderId, receiverId, message) -> (receiverId == 1
+                        && message instanceof PeerMessage.Consensus consensus
+                        && !(consensus.body() instanceof ConsensusMessage.Promise))
+                || (senderId == 1
+                        && message instanceof PeerMessage.Consensus sent
+                        && sent.body() instanceof ConsensusMessage.CopyReply reply
+                        && replies.add(reply)));
+        cluster.injectFault(NodeAction.DISK_STALL, 250 * MILLISECOND, 0, 2);
+        deliverMessage(2, 1, new ConsensusMessage.LeaderRequest());
+        cluster.runFor(10 * MILLISECOND);
+        cluster.injectFault(NodeAction.DISK_STALL, 450 * MILLISECOND, 1);
+        cluster.runFor(5 * SECOND);
+
+        deliverMessage(2, 1, new ConsensusMessage.CopyRequest(1));
+        cluster.runUntil(() -> !replies.isEmpty(), SECOND);
     }
 
     @Test
@@ -139,5 +159,10 @@ class LoggedVoteTest {
         cluster.runFor(10 * SECOND);
 
         assertThat(cluster.runTransaction(0, PURCHASE).getLastResult().number()).isEqualTo(5);
+    }
+
+    private void deliverMessage(int senderId, int receiverId, ConsensusMessage message) {
+        var consensus = new PeerMessage.Consensus(cluster.nodes.getShard(KEY), message);
+        cluster.nodes.getNode(receiverId).runAction(protocol -> protocol.handleMessage(senderId, consensus));
     }
 }
