@@ -27,6 +27,13 @@ A decision of level 5 counts as validated.
 | a leader with open rounds resigns at a request for a copy | The model's rule. Rejected on paper: every reboot or join of a member would leave transactions indeterminate |
 | a voter compares its writes with the base versions | Rejected on paper: every round would carry them. A report with only older writes now costs a second round |
 
+## What remains
+
+Two members can lose their registers in turn without a reported loss: the first has its rows again but still waits for the third member's answer to its copy, and then the second is rolled back.
+If the third has missed the last ballots, all then copy its outdated register, and publish a decision that a later leader had dropped. That transaction appears as applied, although a later one has not seen it.
+The simulator found this once (`TRANSACTIONS` seed 40082, with an old disk at both members within 4 s). By reasoning, a withdrawn decision could return in the same way at level 5.
+No fix was tried. One would be to count a member as rebuilt, for the detection of losses, only once it has copied the register.
+
 ## Evidence
 
 The simulator's checker had a lower floor for replayed transactions, and did not judge those without a reply. With both restored, `TRANSACTIONS` seeds 0 to 149 gave
