@@ -36,6 +36,11 @@ The node takes the time after that read, so a delete replaces whatever it has co
 Each node converted `EXAT` and `PXAT` with its own wall offset, and turned a passed expiry into a delete, so two attempts had different versions. The time of `SESSION PREPARE` has the form `time:offset`, which no token resembles because it is the argument
 of `AT`. A node of 0.4.0 cannot parse it, so it is returned only from feature level 6.
 
+## Batch or transaction
+
+A `MULTI` that may empty and refill a hash is a transaction or a batch, depending on what its node reads. If the dry run was a batch, the time ends with `:plain`, and every attempt is a batch. Without that suffix, such a block is not repeated.
+A `LateWriteCheck` before each repetition would miss a first attempt that commits after the check.
+
 ## Cost
 
 A write takes one more round trip to its node, which at a fallback site is a WAN round trip. A counted write reads twice. Four alternating runs on loopback, with three nodes and no WAN delay, on a shared host at a load of 50:

@@ -43,13 +43,17 @@ final class CallTime {
     /** A client must not report a call as indeterminate earlier than this after its time. */
     private static final long MIN_ABANDONMENT_MICROS = 1_000_000;
 
+    private static final String PLAIN_SUFFIX = ":plain";
+
     private final long timeMicros;
     private final @Nullable Long wallOffsetMicros;
+    private final boolean isPlain;
     private final Attempt attempt;
     private boolean isCountTrusted;
 
     /** {@code wallOffsetMicros} is null unless {@code SESSION PREPARE} has returned the time, at feature level 6. */
-    CallTime(long timeMicros, @Nullable Long wallOffsetMicros, Attempt attempt) {
+    CallTime(long timeMicros, @Nullable Long wallOffsetMicros, boolean isPlain, Attempt attempt) {
+        this.isPlain = isPlain;
         this.timeMicros = timeMicros;
         this.wallOffsetMicros = wallOffsetMicros;
         this.attempt = attempt;
@@ -57,23 +61,25 @@ final class CallTime {
 
     /** Parses the result of {@link #formatTime}. */
     static CallTime parseTime(byte[] text, Attempt attempt) {
-        int colonIndex = new String(text, StandardCharsets.ISO_8859_1).indexOf(':');
+        String characters = new String(text, StandardCharsets.ISO_8859_1);
+        int colonIndex = characters.indexOf(':');
         byte[] timeText = colonIndex < 0 ? text : Arrays.copyOf(text, colonIndex);
         long timeMicros = Arguments.parseInteger(timeText, "the time of SESSION RUN AT is not an integer");
         if (colonIndex < 0) {
-            return new CallTime(timeMicros, null, attempt);
+            return new CallTime(timeMicros, null, false, attempt);
         }
+        boolean isPlain = characters.endsWith(PLAIN_SUFFIX) && colonIndex < text.length - PLAIN_SUFFIX.length();
         long offsetMicros = Arguments.parseInteger(
-                Arrays.copyOfRange(text, colonIndex + 1, text.length),
+                Arrays.copyOfRange(text, colonIndex + 1, text.length - (isPlain ? PLAIN_SUFFIX.length() : 0)),
                 "the wall offset of SESSION RUN AT is not an integer");
         if (offsetMicros < -MAX_WALL_OFFSET_MICROS || offsetMicros > MAX_WALL_OFFSET_MICROS) {
             throw Fields.createMalformed("the wall offset " + offsetMicros + " of SESSION RUN AT exceeds 1,000 years");
         }
-        return new CallTime(timeMicros, offsetMicros, attempt);
+        return new CallTime(timeMicros, offsetMicros, isPlain, attempt);
     }
 
     String formatTime() {
-        return timeMicros + (wallOffsetMicros == null ? "" : ":" + wallOffsetMicros);
+        return timeMicros + (wallOffsetMicros == null ? "" : ":" + wallOffsetMicros + (isPlain ? PLAIN_SUFFIX : ""));
     }
 
     long timeMicros() {
@@ -91,6 +97,11 @@ final class CallTime {
     /** Returns whether the client has the command's counts from a dry run, and all attempts convert a Unix time alike. */
     boolean isPrepared() {
         return wallOffsetMicros != null;
+    }
+
+    /** Returns whether the dry run was a plain write, so that no attempt may become a transaction. */
+    boolean isPlain() {
+        return isPlain;
     }
 
     long selectWallOffset(long nodeOffsetMicros) {
@@ -113,7 +124,7 @@ final class CallTime {
 
     /** Returns the time of the command at {@code index} in the call. */
     CallTime advanceTime(int index) {
-        return new CallTime(timeMicros + index, wallOffsetMicros, attempt);
+        return new CallTime(timeMicros + index, wallOffsetMicros, isPlain, attempt);
     }
 
     /** Returns whether replicas accept a version of this time. {@code nowMicros} is 0 if it is unknown. */

@@ -21,11 +21,20 @@ import java.util.function.Consumer;
 final class RefillCheck {
     private RefillCheck() {}
 
+    /** Returns whether the result of {@link #checkCalls} depends on the stored hash. */
+    static boolean mayNeedTransaction(List<Call> calls) {
+        return !listDeletesBeforeLastPut(calls).isEmpty();
+    }
+
     /** Passes to {@code onResult} whether the plain writes {@code calls} need a transaction. */
     static void checkCalls(Execution execution, List<Call> calls, Consumer<Boolean> onResult) {
         Set<Key> deletedKeys = listDeletesBeforeLastPut(calls);
         Key anyKey = deletedKeys.stream().findAny().orElse(null);
-        if (anyKey == null || !execution.tryRequireMasking() || !PartitionHeader.fitsPartition(anyKey)) {
+        CallTime callTime = execution.findCallTime();
+        if (anyKey == null
+                || (callTime != null && callTime.isPlain())
+                || !execution.tryRequireMasking()
+                || !PartitionHeader.fitsPartition(anyKey)) {
             onResult.accept(false);
             return;
         }

@@ -33,7 +33,11 @@ final class Repetitions {
     }
 
     /** Returns why {@code calls} must not run again, or null. {@link TransactionSender} refuses every transaction that writes. */
-    static @Nullable Failure findRefusal(List<Call> calls, CallTime time) {
+    static @Nullable Failure findRefusal(List<Call> calls, CallTime time, boolean hasLevel6) {
+        // The first attempt may have been a transaction, whose results a plain write would replace.
+        if (hasLevel6 && !time.isPlain() && RefillCheck.mayNeedTransaction(calls)) {
+            return CallTime.NOT_REPEATABLE;
+        }
         for (Call call : calls) {
             if (!(call.command() instanceof Command.Write)) {
                 continue;

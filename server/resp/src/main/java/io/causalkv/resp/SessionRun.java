@@ -55,7 +55,8 @@ final class SessionRun {
     static SessionRun parseCall(ClientState client, List<byte[]> arguments) {
         var calls = new ArrayList<Call>();
         boolean isDryRun = Arguments.toName(arguments.get(1)).equals("PREPARE");
-        CallTime callTime = isDryRun ? new CallTime(0, null, CallTime.Attempt.DRY_RUN) : parseCallTime(arguments);
+        CallTime callTime =
+                isDryRun ? new CallTime(0, null, false, CallTime.Attempt.DRY_RUN) : parseCallTime(arguments);
         int tokenIndex = callTime == null || isDryRun ? 2 : callTime.isRepeated() ? 5 : 4;
         int countIndex = tokenIndex + 1;
         if (countIndex >= arguments.size()) {
@@ -200,7 +201,8 @@ final class SessionRun {
 
     /** The time is taken last, so that the write replaces every version that was counted. */
     private void finishDryRun(Execution run) {
-        RespValue counts = replies.isEmpty() || hasFailed() ? new RespValue.Bulk(null) : replies.getLast();
+        boolean hasCounts = !replies.isEmpty() && !hasFailed();
+        RespValue counts = hasCounts ? replies.getLast() : new RespValue.Bulk(null);
         // A node of release 0.4.0 could not parse the offset of a repetition.
         boolean hasLevel6 = FeatureLevels.hasLevel6(run.getServer().getMap());
         long minTimeMicros = Math.max(run.getEngine().getClusterTimeMicros(), session.getMaxTimestamp() + 1);
@@ -211,6 +213,7 @@ final class SessionRun {
                             ? Optional.of(new CallTime(
                                     Math.max(clock.getTimeMicros(), minTimeMicros),
                                     hasLevel6 ? clock.getWallOffsetMicros() : null,
+                                    hasCounts,
                                     CallTime.Attempt.FIRST))
                             : Optional.<CallTime>empty();
                 },
@@ -228,7 +231,8 @@ final class SessionRun {
 
     private void repeatCall(Call call, Execution execution, CallTime time) {
         execution.recordPossibleWrite();
-        Failure refusal = Repetitions.findRefusal(calls, time);
+        Failure refusal = Repetitions.findRefusal(
+                calls, time, FeatureLevels.hasLevel6(execution.getServer().getMap()));
         if (refusal != null) {
             execution.finishWithFailure(refusal);
             return;

@@ -141,7 +141,7 @@ class CallTimeTest {
         "SET timed/count1 1, DEL timed/count1, :1",
         "HSET timed/count2 a 1, HDEL timed/count2 a, :1",
         "HSET timed/count3 a 1, HSET timed/count3 a 2 b 2, :1",
-        "HSET timed/count4 a 1, MULTI;HDEL timed/count4 a;HSET timed/count4 b 1 c 1;EXEC, '[:1, :2]'"
+        "HSET timed/count4 a 1, MULTI;HSET timed/count4 b 1 c 1;HDEL timed/count4 a;EXEC, '[:2, :1]'"
     })
     void countsARepeatedWriteOnlyIfItsFirstAttemptIsAbsent(String setup, String write, String expected)
             throws IOException {
@@ -152,6 +152,21 @@ class CallTimeTest {
         assertThat(getReplies(runCall(client, options, token, write))).endsWith(expected);
         assertThat(getReplies(runCall(otherSiteClient, options, token, write)))
                 .contains("-COUNT_UNKNOWN (permanent, indeterminate)");
+    }
+
+    /** The first attempt is a transaction if the hash has an expiry, and its results have old timestamps. */
+    @ParameterizedTest
+    @CsvSource({"EXPIRE timed/refill1 3600, timed/refill1, -TIMEOUT", "PING, timed/refill2, -COUNT_UNKNOWN"})
+    void repeatsARefillOnlyIfAllAttemptsAreBatches(String setup, String key, String expected) throws IOException {
+        String token = getToken(runCall(client, "", "", "HSET " + key + " old 1;" + setup));
+        String write = "MULTI;HDEL " + key + " old;HSET " + key + " stock 10;EXEC";
+        String options = "AT " + RawClient.getFirstElement(prepareCall(token, write));
+        assertThat(getReplies(runCall(client, options, token, write))).endsWith("[:1, :1]");
+        assertThat(client.runLine("HINCRBY " + key + " stock -1")).isEqualTo(":9");
+
+        assertThat(getReplies(runCall(otherSiteClient, options + " REPEATED", token, write)))
+                .contains(expected);
+        assertThat(client.runLine("HINCRBY " + key + " stock -1")).isEqualTo(":8");
     }
 
     @Test
