@@ -224,7 +224,7 @@ final class ComparedSession implements AutoCloseable {
         if (!isFirstAttemptLost || !getLastReply(reply).startsWith("-COUNT_UNKNOWN")) {
             assertThat(getLastReply(reply)).isEqualTo(expectedReply);
         }
-        if (commands.stream().anyMatch(ComparedSession::isWrite) && !mayRefillHash(commands)) {
+        if (commands.stream().anyMatch(ComparedSession::isWrite)) {
             pendingRepetitions.add(call);
         }
     }
@@ -369,15 +369,6 @@ final class ComparedSession implements AutoCloseable {
 
     private static boolean isWrite(List<String> words) {
         return !words.getFirst().matches("MULTI|EXEC|H?GET|HMGET|H?EXISTS|HLEN|EXPIRETIME|TYPE");
-    }
-
-    /**
-     * Returns whether plain writes delete a field and then add one. Their first attempt can be a transaction and their repetition
-     * a plain write, which overwrites the transactions since. That bug is open, so such a call is not repeated after it has run.
-     */
-    private static boolean mayRefillHash(List<List<String>> commands) {
-        String names = String.join(" ", commands.stream().map(List::getFirst).toList());
-        return names.matches("MULTI( HM?SET| HDEL)* HDEL HM?SET( HM?SET| HDEL)* EXEC");
     }
 
     /** Returns the last reply. */
