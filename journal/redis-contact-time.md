@@ -38,10 +38,23 @@ Acknowledged replies at first raised the contact time after a half-close too. A 
 | option | result |
 | --- | --- |
 | no proof after a half-close | Rejected on paper: a pipeline from netcat would fail after 5 s, and wholly after a pause |
-| **replies keep the pipeline running, but the contact time stops 100 ms before its last byte arrived, or at a later proof** | Chosen. Each write reads its key, and is refused if another connection has changed it. Versions trail the replies by at most 5 s, lest they expire |
+| **replies keep the pipeline running, but raise no contact time** | Chosen. Each write reads its key, and is refused if another connection has changed it. Versions trail the replies by at most 5 s, lest they expire |
 
 A write that started over 5 s after the half-close then relied on its read, and won over a later write across a partition (`LateWriteTest`). It now reads under a frontier that is past its version and caps no replica of its key.
 Without one it reads through a transaction, and is refused if that fails.
+
+## A backlog
+
+A half-close can wait behind a full receive window while the client's kernel acknowledges replies ([the bug](bugs/abandoned_pipeline_overwrites_later_write.md)).
+The node receives the same segments from a client that writes elsewhere first, and then sends the end of its pipeline. So an acknowledged reply cannot raise the contact time of a backlog.
+
+| option | result |
+| --- | --- |
+| keep the contact time, and read ahead only after 250 ms, as before | Rejected on paper: each pipeline above 32 KiB would stall for 0.5 s |
+| refuse the writes of a backlog that does not drain | Rejected on paper: no bulk load above the node's buffers would work |
+| **read ahead at once, and run a lasting backlog as a half-closed pipeline** | Chosen. A drained socket proves the present, and other writes read their key first |
+
+An acknowledged reply ends a backlog only if a poll has found the socket empty two round trips after it. Otherwise the input that follows may be its rest.
 
 ## Results of transactions
 
@@ -64,9 +77,8 @@ Without a quorum for transactions, the write of a client that may still wait is 
 
 ## What remains
 
-- One client sends 1 MB, half-closes and writes elsewhere. Another writes elsewhere first, and then sends the end of the same pipeline, which must win. Behind a full window, the node receives the same segments at the same times.
 - A command that a proxy [delivers late](bugs/delayed_write_overwrites_later_write.md) is a new command.
-- The proofs assume Linux's defaults: a receive window of at least 32 KiB, a send buffer of at most 5 MiB, and a client within a round trip of 250 ms.
+- The proofs assume Linux's defaults: a receive window of at least 32 KiB, a send buffer of at most 5 MiB, and a client within a round trip of 250 ms that can send 32 KiB in each.
 - The half-closed write of a client that is still there is refused if another connection wrote the key in the preceding 20 ms, since the kernel's receive time is no more exact.
 
 ## Details: Failed writes
@@ -74,8 +86,6 @@ Without a quorum for transactions, the write of a client that may still wait is 
 A failed write is *rejected* (it never appears) or *indeterminate* (it may appear, even much later). The client's own
 retries reuse the write's version, so they cannot overwrite a later write. A new `put` by the application is a new
 write, and wins over the session's failed ones. A Redis command that got no reply [may take effect later](../docs/redis.md), as in Redis.
-A node sees a half-close only after all data before it. While a large pipeline still waits in the kernel of a client that accepts replies, it therefore
-counts as open, and can win over that client's write on another connection.
 
 ## Details: Write
 
@@ -87,7 +97,7 @@ A version exceeds every position in its context, and so every version in its cau
 A command that got no reply may take effect later, as in Redis, and the node prevents that from overwriting a later write wherever it can know.
 Commands run for up to 5 s after a disconnection, but each write is dated at the last time at which its client had provably not closed or half-closed, so it loses to every put and delete since.
 A late `INCR` still adds.
-Only a command that the network, a proxy or [a full receive window](../docs/guarantees.md#failed-writes) delivers late looks like a new one, and wins; the Java client and [writes with a time](../docs/redis.md#writes-with-a-time) are not exposed to that.
+Only a command that the network or a proxy delivers late looks like a new one, and wins; the Java client and [writes with a time](../docs/redis.md#writes-with-a-time) are not exposed to that.
 A client that closes its sending side, as netcat does, still gets its replies, or one `OVERLOADED` for all commands that did not fit in memory.
 Its writes, and those of a pipeline that exceeds the node's buffers, fail with `TIMEOUT`, unwritten, if the client may have left and the key has changed since,
 the node read them after a pause, or the client has accepted no reply for 5 s. Keep the connection open, and send them again.

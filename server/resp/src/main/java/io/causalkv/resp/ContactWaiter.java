@@ -26,14 +26,14 @@ final class ContactWaiter {
 
     /** As {@link #awaitContact}, after a key was found changed since the contact time. */
     void awaitLaterContactTime() {
-        if (execution.getPresence().isContactFinal()) {
+        if (execution.getPresence().hasHalfClosed()) {
             execution.finishWithFailure(UNORDERED);
         } else {
             awaitContact();
         }
     }
 
-    /** Any reply raises the contact time of a client that has not left, so only the oldest command is refused. */
+    /** Any reply shows whether the client is present, so only the oldest command is refused. */
     void awaitContact() {
         ClientPresence presence = execution.getPresence();
         if (presence.isReset() || (execution.isNextToReply() && ++pollCount > MAX_POLL_COUNT)) {

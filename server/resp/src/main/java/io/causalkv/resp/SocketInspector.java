@@ -47,6 +47,13 @@ record SocketInspector(RequestScheduler scheduler, Channel channel) implements C
     }
 
     @Override
+    public long readRoundTripNanos() {
+        return channel instanceof EpollSocketChannel socket && socket.isOpen()
+                ? TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt())
+                : 0;
+    }
+
+    @Override
     public @Nullable SocketState readSocketState() {
         if (!channel.isOpen()) {
             return null;

@@ -46,6 +46,11 @@ class ClientPresenceTest {
         }
 
         @Override
+        public long readRoundTripNanos() {
+            return NANOS_PER_MILLI;
+        }
+
+        @Override
         public SocketState readSocketState() {
             long tickCount = nowMillis / KERNEL_TICK_MILLIS - lastDataMillis / KERNEL_TICK_MILLIS;
             long ageNanos = tickCount * KERNEL_TICK_MILLIS * NANOS_PER_MILLI;
@@ -168,26 +173,69 @@ class ClientPresenceTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 200, 4900, 9000})
-    void provesABacklogAtAReplyOnceItIsAcknowledged(int pauseMillis) {
+    void runsABacklogAtItsStartOnceAReplyIsAcknowledged(int pauseMillis) {
         long backlogStartMillis = startBacklog();
         pauseLoop(pauseMillis);
         runLoop(400);
         long replyMillis = sendReply();
-        runLoop(40);
+        runLoop(120);
         assertThat(readContactMillis()).isEqualTo(backlogStartMillis);
+        assertThat(presence.mayHaveHalfClosed()).isFalse();
 
         hasUnacknowledgedOutput = false;
 
-        assertThat(readContactMillis()).isEqualTo(replyMillis);
+        assertThat(readContactMillis()).isEqualTo(backlogStartMillis);
         assertThat(presence.hasExpired()).isFalse();
+        assertThat(presence.mayHaveHalfClosed()).isTrue();
+        assertThat(presence.computeArrivalDelay(replyMillis * NANOS_PER_MILLI)).isZero();
+        assertThat(presence.mayExceedContact()).isEqualTo(nowMillis - backlogStartMillis > 5000);
+    }
+
+    @Test
+    void keepsTheContactTimeOfABacklogThatEndsInAHalfClose() {
+        long backlogStartMillis = startBacklog();
+        pauseLoop(2000);
+        presence.recordFlow(true, false);
+        readInput();
+        receiveData(1000);
+        readInput();
+        endInput();
+        for (int index = 0; index < 5; index++) {
+            runLoop(200);
+            sendAcknowledgedReply();
+        }
+
+        assertThat(presence.hasHalfClosed()).isTrue();
+        assertThat(readContactMillis()).isEqualTo(backlogStartMillis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {WINDOW_BYTES, WINDOW_BYTES / 16})
+    void takesNoProofFromRepliesThatAreAcknowledgedWhileABacklogDrains(int readByteCount) {
+        long pauseStartMillis = nowMillis;
+        receiveData(WINDOW_BYTES);
+        pauseLoop(2000);
+        readInput();
+        for (int windowIndex = 0; windowIndex < 16; windowIndex++) {
+            nowMillis++;
+            sendReply();
+            for (int byteCount = 0; byteCount < WINDOW_BYTES; byteCount += readByteCount) {
+                hasUnacknowledgedOutput = byteCount + readByteCount < WINDOW_BYTES;
+                receiveData(readByteCount);
+                pauseLoop(2);
+                readInput();
+            }
+        }
+
+        assertThat(readContactMillis()).isEqualTo(pauseStartMillis);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void keepsABacklogAtItsLastAcknowledgedReplyAfterAReset(boolean closesSocket) {
-        startBacklog();
+    void keepsABacklogAtItsStartAfterAReset(boolean closesSocket) {
+        long backlogStartMillis = startBacklog();
         runLoop(200);
-        long replyMillis = sendAcknowledgedReply();
+        sendAcknowledgedReply();
         runLoop(2000);
         sendReply();
         tcpState = TCP_CLOSE;
@@ -195,7 +243,7 @@ class ClientPresenceTest {
         isClosedByNode = closesSocket;
         presence.recordEndOfInput();
 
-        assertThat(readContactMillis()).isEqualTo(replyMillis);
+        assertThat(readContactMillis()).isEqualTo(backlogStartMillis);
         assertThat(presence.isReset()).isTrue();
     }
 
@@ -215,19 +263,20 @@ class ClientPresenceTest {
     }
 
     @Test
-    void provesABacklogOnlyWhileTheClientHasUnreadReplies() {
-        startBacklog();
+    void runsABacklogOnlyWhileTheClientHasUnreadReplies() {
+        long backlogStartMillis = startBacklog();
         sendAcknowledgedReply();
         hasQueuedOutput = true;
         presence.recordFlow(false, true);
         runLoop(10_000);
-        assertThat(presence.checkConnected()).isTrue();
+        assertThat(readContactMillis()).isEqualTo(backlogStartMillis);
+        assertThat(presence.hasExpired()).isFalse();
 
-        long pauseStartMillis = nowMillis;
-        pauseLoop(2000);
+        pauseLoop(5040);
         hasQueuedOutput = false;
 
-        assertThat(readContactMillis()).isEqualTo(pauseStartMillis);
+        assertThat(readContactMillis()).isEqualTo(backlogStartMillis);
+        assertThat(presence.hasExpired()).isTrue();
     }
 
     @Test
@@ -387,6 +436,9 @@ class ClientPresenceTest {
         assertThat(presence.isOwnWrite(first)).isTrue();
         assertThat(presence.isOwnWrite(new Version(first.timestamp(), 1))).isFalse();
 
+        presence.recordFlow(true, false);
+        readInput();
+        runLoop(40);
         sendAcknowledgedReply();
         recordOwnWrite();
 
@@ -475,10 +527,9 @@ class ClientPresenceTest {
         return nowMillis;
     }
 
-    private long sendAcknowledgedReply() {
+    private void sendAcknowledgedReply() {
         presence.recordReply();
         presence.checkConnected();
-        return nowMillis;
     }
 
     private void runLoop(long millis) {

@@ -78,7 +78,7 @@ class DistantHashTest {
         }
     }
 
-    /** The pipeline exceeds what the node reads ahead. A write without dependencies is visible as soon as it arrives. */
+    /** The pipeline exceeds the receive window. A write without dependencies is visible as soon as it arrives. */
     @Test
     void deletesAHashThatAnotherClientWritesBehindABacklog() throws Exception {
         try (var cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(SLOW_TOPOLOGY));
@@ -97,7 +97,7 @@ class DistantHashTest {
 
             var _ = client.sendInBackground("DEL %1$s\r\nHSET %1$s field %2$s\r\n"
                     .formatted(key, "x".repeat(1000))
-                    .repeat(40_000));
+                    .repeat(4_000));
 
             try {
                 for (int index = 0; index < 10; index++) {

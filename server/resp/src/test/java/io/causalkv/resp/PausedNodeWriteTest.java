@@ -85,6 +85,23 @@ class PausedNodeWriteTest {
         assertValuesAreCurrent(keys);
     }
 
+    /** The half-close waits behind the full receive window, and the client's kernel acknowledges the replies. */
+    @Test
+    void keepsALaterWriteIfAHalfClosedPipelineWaitsInTheKernelOfItsClient() throws Exception {
+        RawClient client = connectClient(pausedNode.respPort());
+        sendSignal("STOP");
+        client.sendText(RawClient.encodeCommand("SET", "backlog-large", "x".repeat(100_000))
+                        .repeat(10) + "SET backlog abandoned\r\n");
+        client.shutdownOutput();
+        // Exceeds the difference between the nodes' clocks.
+        Thread.sleep(100);
+        TestClusters.runUntilSuccess(otherPort, "SET backlog current");
+        sendSignal("CONT");
+
+        assertThat(client.readToEnd()).hasLineCount(11);
+        assertValuesAreCurrent(List.of("backlog"));
+    }
+
     @Test
     void acceptsEachWriteOfConnectedClientsDuringRepeatedPauses() throws Exception {
         var writers = new ArrayList<Future<List<String>>>();
@@ -144,7 +161,7 @@ class PausedNodeWriteTest {
         assertPipelineSucceeds(client, sender);
     }
 
-    /** The pipeline exceeds what the node reads ahead. */
+    /** The pipeline exceeds a send buffer. */
     private static Future<Void> sendLongPipeline(RawClient client, String firstKey) {
         String largeWrite = RawClient.encodeCommand("SET", firstKey + "-large", "x".repeat(1_000_000));
         return client.sendInBackground("SET " + firstKey + " pipeline\r\n" + largeWrite.repeat(LARGE_WRITE_COUNT));
