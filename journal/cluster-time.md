@@ -78,6 +78,7 @@ stepped all of them by the error of an hour, or by the margin of a minute if the
 
 A node samples one node of each site only while its peers have no time either, or their clocks are over 250 ms ahead. By reading, a local majority that drifts more slowly
 than the slew stays inside that tolerance, and still takes the cluster with it. `ExpiryTest.countsAnErrorOfAllClocksAtARebootAsDowntime` has the two executions that no node can distinguish.
+A majority that was ahead [still expired values](bugs/reboot_with_fast_clocks_expires_values.md), so the start now takes the lowest clock that is above the logs.
 
 ## Result
 
@@ -95,7 +96,7 @@ Cluster time runs on the monotonic clock and never steps back (`ClockSynchronize
   peers', and otherwise toward that median. If that is over 250 ms ahead, the time goes only as far as most sites' clocks. A node logs `clock_corrected` when its own differs by more.
 - Each node keeps its time in `/dev/shm`, with a reading of the machine's monotonic clock (`VolatileTimeFile`). After a restart without a reboot, that
   replaces its wall clock until it has the time again.
-- If no node has a time, it starts from the latest time that most sites' clocks have reached, or all that answer if those are fewer (`SiteWallClocks`),
+- If no node has a time, it starts from the lowest site's clock that is above the logs (`SiteWallClocks`),
   once a quorum of its peers' failure groups has answered. An aggregator without such a quorum
   counts the other aggregators too, while its site is connected. If that start is
   over 15 s past the node's frontier, as it is with the margin of a minute for clocks that are behind the logs, its site must also hear a quorum of the whole cluster, since the others may be running. It is never below a

@@ -18,8 +18,9 @@ final class SiteWallClocks {
      * @param majorityMicros the latest time that most of the cluster's sites have reached, or all sampled ones if those are fewer
      * @param siteTimesMicros the times of the sampled sites, in ascending order
      * @param isQuorum whether those sites are a {@link GroupQuorum} of the cluster
+     * @param hasAllSites whether every site has a sample
      */
-    record Reading(long majorityMicros, List<Long> siteTimesMicros, boolean isQuorum) {}
+    record Reading(long majorityMicros, List<Long> siteTimesMicros, boolean isQuorum, boolean hasAllSites) {}
 
     private final LocalNode node;
     private final WallSamples samples;
@@ -63,7 +64,8 @@ final class SiteWallClocks {
                 .toList();
         int majorityIndex = Math.max(0, times.size() - (sites.size() / 2 + 1));
         // A node that the map does not list has no site.
-        return new Reading(times.isEmpty() ? ownMicros : times.get(majorityIndex), times, isQuorum);
+        return new Reading(
+                times.isEmpty() ? ownMicros : times.get(majorityIndex), times, isQuorum, times.size() == sites.size());
     }
 
     private Collection<List<Integer>> groupNodeIdsBySite() {

@@ -214,6 +214,22 @@ class ExpiryTest {
         assertThat(cluster.getFrontierLagMicros(0)).isBetween(0L, SECOND);
     }
 
+    /** Only node 5 has a correct clock. */
+    @ParameterizedTest
+    @CsvSource({"3600, 0", "3600, 8", "120, 0"})
+    void keepsAValueThroughARebootOfAllNodesWithMostClocksAhead(int errorSeconds, int lateStartSeconds) {
+        putValue(KEY, 50 * SECOND);
+        cluster.runFor(2 * SECOND);
+        cluster.injectFault(new Fault.ClockSkew(errorSeconds * SECOND), HOUR, 0, 1, 2, 3, 4);
+
+        cluster.injectFault(Fault.NodeAction.POWER_LOSS, SECOND, 0, 1, 2, 3, 4);
+        cluster.injectFault(Fault.NodeAction.POWER_LOSS, (1 + lateStartSeconds) * SECOND, 5);
+        cluster.runFor(20 * SECOND);
+
+        assertThat(writer.getValue(KEY).isFound()).isTrue();
+        assertThat(cluster.getFrontierLagMicros(0)).isBetween(0L, SECOND);
+    }
+
     @Test
     void ignoresAMinorityOfClocksThatAreAheadWhenItSlews() {
         cluster.injectFault(new Fault.ClockSkew(HOUR), HOUR, 0, 1);
