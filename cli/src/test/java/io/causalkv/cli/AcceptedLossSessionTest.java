@@ -14,7 +14,9 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.Key;
 import io.causalkv.topology.TopologyReader;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -39,6 +41,7 @@ class AcceptedLossSessionTest {
         try (var cluster = LocalCluster.startTemporary(options)) {
             NodeInfo node = cluster.listNodes().getLast();
             loseLatestWrite(cluster, node, tokenFile);
+            acceptLossBesideOpenConnection(cluster, node);
             String token = Files.readString(tokenFile).strip();
 
             CommandResult refusal = runOn(cluster, "get", "carts/alice", "--token-file=" + tokenFile);
@@ -85,6 +88,36 @@ class AcceptedLossSessionTest {
         cluster.injectFaults(List.of(Fault.of(FaultAction.WIPE, "site:a"), Fault.of(FaultAction.WIPE, "site:b")));
         cluster.healAll();
         cluster.startNode(survivor.id());
+    }
+
+    /** A connection that has used the site's session before the acceptance is refused until it starts again. */
+    private static void acceptLossBesideOpenConnection(LocalCluster cluster, NodeInfo survivor) throws IOException {
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> runRedis(survivor, "SET carts/bob new").startsWith("+OK"));
+        try (var socket = new Socket(survivor.host(), survivor.respPort())) {
+            socket.setSoTimeout((int) TIMEOUT.toMillis());
+            var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+            await().atMost(TIMEOUT)
+                    .until(() -> runLine(socket, reader, "SET carts/bob new").equals("+OK"));
+
+            acceptLoss(cluster);
+
+            await().atMost(TIMEOUT)
+                    .until(() -> runRedis(survivor, "GET carts/alice").contains("older"));
+            assertThat(runLine(socket, reader, "GET carts/alice")).startsWith("-DATA_LOST");
+            assertThat(runLine(socket, reader, "SET carts/alice other XX")).startsWith("-DATA_LOST");
+            assertThat(runLine(socket, reader, "RESET")).isEqualTo("+RESET");
+            assertThat(runLine(socket, reader, "STRLEN carts/alice")).isEqualTo(":" + "older".length());
+        }
+    }
+
+    private static String runLine(Socket socket, BufferedReader reader, String command) throws IOException {
+        socket.getOutputStream().write((command + "\r\n").getBytes(StandardCharsets.UTF_8));
+        return reader.readLine();
+    }
+
+    private static void acceptLoss(LocalCluster cluster) throws IOException {
         await().atMost(TIMEOUT)
                 .until(() -> runOn(cluster, "accept-loss", "--all").output().contains("Accepted"));
         cluster.waitUntilReady(TIMEOUT);

@@ -299,7 +299,7 @@ abstract class Operation {
         }
         if (session.getStartMicros() == SessionState.NOT_STARTED) {
             session.lowerStartTime(dispatcher.view.getClusterTime(requestMicros));
-        } else if (reply.lossMicros() != 0 && session.getStartMicros() <= reply.lossMicros() && !session.isStable()) {
+        } else if (reply.lossMicros() != 0 && session.getStartMicros() <= reply.lossMicros()) {
             reportFailure(
                     ErrorCode.DATA_LOST,
                     "the session started before an operator accepted a loss that may include a write of key " + key

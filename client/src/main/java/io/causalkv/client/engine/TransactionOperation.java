@@ -137,8 +137,7 @@ final class TransactionOperation extends Operation {
     Request createRequest(long id, boolean lastResort, long nowMicros) {
         context = session.getContext();
         dispatcher.recordValueSize(key.getLocator(), byteCount);
-        long startMicros = session.isStable() ? SessionState.NOT_STARTED : session.getStartMicros();
-        return new Request.Transact(id, transaction, context, startMicros, bounds);
+        return new Request.Transact(id, transaction, context, session.getStartMicros(), bounds);
     }
 
     @Override

@@ -40,6 +40,9 @@ final class ConnectionSession {
     /** At or above the versions of the connection's failed writes in the site's session. */
     private long siteVersionFloor;
 
+    /** When the connection first had a result in the site's session. It is refused what a later accepted loss may have undone. */
+    private long siteStartMicros = SessionState.NOT_STARTED;
+
     /** See {@link SiteSession#findPast}. One report serves all commands that have been read. */
     private long inputReportNumber;
 
@@ -64,6 +67,7 @@ final class ConnectionSession {
     void joinSiteSession() {
         mode = Mode.SITE;
         state = new SessionState();
+        siteStartMicros = SessionState.NOT_STARTED;
     }
 
     void resetSession() {
@@ -149,13 +153,16 @@ final class ConnectionSession {
         Context knownPast = access == Access.READ ? site.findPastWithoutBound(minReportNumber) : null;
         Context retainedPast = knownPast == null ? null : knownPast.uniteWith(unsharedPast);
         var commandState = SessionState.createStable(siteContext.uniteWith(unsharedPast), siteVersionFloor);
+        commandState.lowerStartTime(siteStartMicros);
         state = commandState;
         body.accept(commandState, reply -> {
+            siteStartMicros = commandState.getStartMicros();
             long raisedFloor = commandState.getVersionFloor() > siteVersionFloor ? commandState.getVersionFloor() : 0;
             siteVersionFloor = Math.max(siteVersionFloor, raisedFloor);
             if (retainedPast != null) {
                 // The bound of a lease for reads must not reach a pipelined write or a private session.
-                state = new SessionState(retainedPast.uniteWith(commandState.getInherited()), siteVersionFloor);
+                state = new SessionState(
+                        retainedPast.uniteWith(commandState.getInherited()), siteVersionFloor, siteStartMicros);
             }
             unsharedPast = state.getContext();
             unsharedCount++;
