@@ -6,6 +6,7 @@ import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.protocol.site.SiteSession.Access;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -21,6 +22,10 @@ final class CommandRunner {
     private static final int OPERATION_OVERHEAD_BYTES = 256;
 
     static final int MAX_UNCHARGED_REPLY_BYTES = 1 << 10;
+
+    /** The queries whose result depends on their whole context, which therefore must not be a bound of the site's past. */
+    private static final Set<String> EXACT_PAST_QUERIES =
+            Set.of("SESSION|EXPORT", "SESSION|COMPACT", "WATCH", "SCAN", "KEYS", "FEED|CURSORS", "FEED|READ");
 
     private final ClientState client;
     private final CommandInput input;
@@ -179,7 +184,7 @@ final class CommandRunner {
             boolean exports = call.name().equals("SESSION|EXPORT");
             runInSession(
                     writes,
-                    writes || exports || call.name().equals("WATCH") ? Access.WRITE : Access.READ,
+                    writes || EXACT_PAST_QUERIES.contains(call.name()) ? Access.WRITE : Access.READ,
                     slot,
                     execution -> command.startCommand(execution, call.arguments()),
                     exports ? this::leaveSiteSession : UnaryOperator.identity(),

@@ -6,12 +6,7 @@ import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -28,12 +23,20 @@ class ReadLeaseImportTest {
             Thread.sleep(2000);
             cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:b")));
             Thread.sleep(6000);
-            List<Fault> crash = List.of(Fault.of(FaultAction.KILL, "site:a"));
+            List<Fault> crash = List.of(Fault.of(FaultAction.POWER_LOSS, "site:a"));
             cluster.injectFaults(crash);
-            int nodeId = TestClusters.listNodes(cluster, "a").getFirst().id();
-            deleteVolatileCounter(cluster, nodeId);
             cluster.healFaults(crash);
             TestClusters.waitUntil(() -> canReadKey(port, healthyKey));
+
+            String keyspace = healthyKey.substring(0, healthyKey.indexOf('/'));
+            try (var scanner = new RawClient(port);
+                    var compactor = new RawClient(port)) {
+                // The results of both would add the bound to the site's past.
+                scanner.sendText("SCAN 0 MATCH " + keyspace + "/*\r\n");
+                compactor.sendText("SESSION COMPACT\r\n");
+                assertThat(List.of(scanner.readReply(), compactor.readReply()))
+                        .allMatch(reply -> reply.startsWith("-ISOLATED"));
+            }
 
             try (var client = new RawClient(port)) {
                 List<String> commands = List.of("GET " + healthyKey, "SESSION IMPORT " + token, "GET " + boundedKey);
@@ -47,20 +50,6 @@ class ReadLeaseImportTest {
             return !client.runPipeline(List.of("GET " + key)).getFirst().startsWith("-");
         } catch (IOException e) {
             return false;
-        }
-    }
-
-    /** Deletes the batch counter of {@code nodeId} from shared memory, as a reboot does. */
-    private static void deleteVolatileCounter(LocalCluster cluster, int nodeId) throws IOException {
-        String suffix = "-node-" + nodeId + "-batches";
-        try (Stream<Path> files = Files.walk(cluster.getDirectory())) {
-            Path counterFile = files.filter(file -> file.toString().endsWith(suffix))
-                    .findFirst()
-                    .orElseThrow();
-            String counterPath = counterFile.toAbsolutePath().normalize().toString();
-            UUID pathId = UUID.nameUUIDFromBytes(counterPath.getBytes(StandardCharsets.UTF_8));
-            String directory = "/dev/shm/causalkv-" + System.getProperty("user.name");
-            Files.delete(Path.of(directory, counterFile.getFileName() + "-" + pathId));
         }
     }
 }
