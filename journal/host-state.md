@@ -50,10 +50,24 @@ Only the site's session relies on this evidence. `ClonedContainerTest` has the e
 | --- | --- |
 | a running peer | It proves a rollback, as before |
 | only nodes that share no shard with it | Their frontier is above the original's stream, yet the record counted as intact. That start now counts as a reboot |
-| no running node, or the node has no stream | Tokens are refused. The site's session continues from the old record, as it must after a plain restart beside a failed node |
+| no running node, or the node has no stream | Tokens are refused. The site's session relies on [the registrars](#a-clone-that-has-voted) |
 
 The clone cannot refuse in its place: its files and inputs are those of a volume that has moved, whose reads P3 requires.
 A lease would be exact: trust the stamp for W after its write, and let every other start wait for W. It was not built, since each reboot in an outage would refuse reads for W, and a container that is down for longer would be refused as before.
+
+## A clone that has voted
+
+The original must hear from a node that has heard the clone. All options but the last were rejected on paper.
+
+| option | result |
+| --- | --- |
+| count every start as a reboot | Each restart beside a failed node would stop the site's writes |
+| the clone needs most of its peers, and the original half | A node can have two peers, so a sole survivor would lose the site's session at a restart |
+| the frontier as the evidence | If the peers fail with the clone, its limit equals that of a fence. The evidence also ends when the original resumes its stream |
+| the clone refuses if its files were copied | A snapshot of the block device on another machine looks like a reboot |
+| **registrars at the other sites log a number for each copy** | Chosen (`CopyRegistry`). It is exact with six independent groups, and refuses nothing while two are down |
+
+A start that its host does not confirm takes a higher number. The process logs its own number only after the registrars have, so a crash in between repeats the check.
 
 ## Why three cases of the fault model are not fixed
 
@@ -61,7 +75,7 @@ Each needs a copy of a machine that nobody has declared, and `node --restored` c
 
 | case | the execution with the same inputs, whose answer P3 requires | what else was considered |
 | --- | --- | --- |
-| the clone of a container | For the original: a restart beside failed nodes (`ClonedContainerTest.keepsTheSiteContextIfNoCloneHasRun`). For the clone: a volume that has moved | The lease above refuses each rebooted site for W. Release 0.3.0 refused this read only because it refused the required one too |
+| the clone of a container, in a cluster of under six groups | For the original: a restart beside failed nodes (`ClonedContainerTest.keepsTheSiteContextIfNoCloneHasRun`). For the clone: a volume that has moved | The lease above refuses each rebooted site for W. Release 0.3.0 refused this read only because it refused the required one too |
 | a snapshot of memory that is under 1 s old | A pause of that length, as a garbage collection causes. Where no other node runs, a pause of any length (`UndetectedImageTest.servesTheSameLimitsAfterAPauseWithoutAHandoff`) | A round trip before each heartbeat would expose it to running peers, but delay all visibility by that round trip. This half is a trade, not an impossibility |
 | a token from a lost period whose skipped range was evicted | Any idle session whose token is older than the oldest range that the table still has | See below |
 
@@ -95,7 +109,7 @@ Start such a node with `node --restored`. Otherwise the sessions that depend on 
 | an operator accepts a loss | sessions that started before it | later sessions, Redis connections without a token, and Java clients of 0.3.0. A delete whose copies are all lost or damaged is such a write |
 | one holder is an undeclared image, and the other is one too, loses its disk or is replaced | sessions whose tokens are from the lost period, with `DATA_LOST`, or `REPLICA_BEHIND` if no node knows their time origin | other sessions. No loss is reported, since the nodes see only reboots and at most one failed disk. Also those sessions, where their tokens are no evidence: below feature level 5, once 256 later [skipped ranges](../docs/frontier.md#gaps) exist, or if cluster time has restarted below the write and a returning node brings back the lost period's time origin or a part of its writes |
 | a process continues from a snapshot of its memory | sessions that depend on the lost period, if a running node [exposes it](../docs/frontier.md#pauses) | those sessions, if none does, if the snapshot is under 1 s old, or if the node's clocks were restored too and reach the session's time before it hears a peer |
-| a clone of both directories runs elsewhere, no running node has its streams, and the untouched original starts without a reboot | sessions whose tokens depend on the clone | Redis connections without a token at its site, since the nodes see only a restart |
+| a clone of both directories runs elsewhere, no running node has its streams or its copy number, and the untouched original starts without a reboot | sessions whose tokens depend on the clone | Redis connections without a token at its site, since the nodes see only a restart |
 
 A member that has rebooted may be a second image, so the tokens of a lost period are refused even if that member is intact.
 

@@ -24,6 +24,7 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | statuses of decisions | a byte with the bit 0x80 and flags before a decision or a change of the register; consensus message type 9 | [clean votes and validations](logged-votes.md), and the expiry that a decision extends (tag 1) |
 | guards | the flag 4 in that byte, also before a register (`GuardFields`) | [plain writes that conflict with a decision](guards.md) |
 | withheld acknowledgments | the tags 65,536 plus an origin's id, and the tag 21, of a replica's status | the first conflicting write of a stream; the time up to which a new or wiped member lacks guards |
+| copy numbers | log record type 65, and the site session's message types 8 and 9 | a lease grantor [detects a clone](host-state.md#a-clone-that-has-voted) of its directories |
 | promised ballot | the tag 20 of a replica's status | an idle leader learns that it was deposed |
 | table files | RocksDB's format 6, and the empty file `store/level-6` | checksums cover the footer, the file and the offset |
 | saved map | `cluster-ID-node-N-map` in the state directory: the map and its CRC-32C | the topology survives the loss of all volumes |
@@ -42,10 +43,6 @@ These fixes of stale reads and refusals are designs, and the last column is reas
 
 | fix | needs a format | how level 6 can add it |
 | --- | --- | --- |
-| an abandoned pipeline behind a full receive window | no | |
-| an open Redis connection after an accepted loss | no: replies already have the time of the loss | |
-| the original of a cloned node | no | |
-| early expiry after a reboot with wrong clocks | no, if only the choice of the restart time changes | a deferred step of the time would be a tag of a replica's status |
 | a move of Redis clients between sites | no, if a new connection only waits for the frontier | the time of a site's departure would be a new `SiteSessionMessage` type |
 | more than 256 skipped ranges | yes | the hull is a new value of a range's last byte (`GapFields`), and a replica's exact ranges are a new log record type |
 | automatic replacement of a last copy | yes | the incarnation that a peer last heard is a tag of a replica's status |

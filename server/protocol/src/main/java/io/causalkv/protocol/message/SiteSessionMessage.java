@@ -61,6 +61,12 @@ public sealed interface SiteSessionMessage {
      */
     record PastReply(long requestId, boolean intact, int termEpoch, Context past) implements SiteSessionMessage {}
 
+    /** From a lease grantor that has started, at feature level 6: asks a registrar to log {@code copyNumber}. */
+    record CopyRequest(long requestId, long copyNumber) implements SiteSessionMessage {}
+
+    /** The highest {@code copyNumber} that the sender has logged for the addressee. */
+    record CopyReply(long requestId, long copyNumber) implements SiteSessionMessage {}
+
     static void writeMessage(ByteBuf output, SiteSessionMessage message) {
         switch (message) {
             case Report report ->
@@ -94,6 +100,10 @@ public sealed interface SiteSessionMessage {
             case Release release -> output.writeByte(3).writeLong(release.holderId);
             case Recovering _ -> output.writeByte(6);
             case PastRequest request -> output.writeByte(4).writeLong(request.requestId);
+            case CopyRequest request ->
+                output.writeByte(8).writeLong(request.requestId).writeLong(request.copyNumber);
+            case CopyReply reply ->
+                output.writeByte(9).writeLong(reply.requestId).writeLong(reply.copyNumber);
             case PastReply reply ->
                 writeContext(
                         output.writeByte(5)
@@ -123,6 +133,8 @@ public sealed interface SiteSessionMessage {
             case 5 -> new PastReply(input.readLong(), input.readBoolean(), input.readInt(), readContext(input));
             case 105 -> new NumberedReport(input.readLong(), input.readLong(), input.readLong(), readContext(input));
             case 6 -> new Recovering();
+            case 8 -> new CopyRequest(input.readLong(), input.readLong());
+            case 9 -> new CopyReply(input.readLong(), input.readLong());
             default -> throw Fields.createMalformed("unknown site session message type " + type);
         };
     }

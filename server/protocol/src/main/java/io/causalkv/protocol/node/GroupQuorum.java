@@ -47,7 +47,7 @@ public final class GroupQuorum {
     /**
      * Returns the size, up to {@code maxCount}, of the largest set of the nodes' sites that pairwise share no group.
      */
-    private int countIndependentSites(IntStream nodeIds, int maxCount) {
+    public int countIndependentSites(IntStream nodeIds, int maxCount) {
         var siteIds = new BitSet();
         nodeIds.forEach(nodeId -> {
             Node node = map.findNode(nodeId);

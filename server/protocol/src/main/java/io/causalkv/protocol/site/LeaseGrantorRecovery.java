@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>its own leases have expired, and no majority of an earlier term can still have granted one;
  *   <li>the frontier's timestamp has passed every position from before, and it has the newest map that it has heard of;
+ *   <li>the {@link CopyRegistry} has its start;
  *   <li>it has the past of an intact member of every majority, or else the frontier covers every earlier write.
  * </ul>
  *
@@ -137,7 +138,8 @@ final class LeaseGrantorRecovery {
         return haveEarlierTermsEnded()
                 && node.getMonotonicMicros() - startMicros >= environment.getGrantedLeaseMicros()
                 && environment.frontier().getLimits().getTimestamp() >= getMaxPositionAt(startMicros)
-                && environment.maps().hasNewestKnownMap();
+                && environment.maps().hasNewestKnownMap()
+                && environment.copies().isRegistered();
     }
 
     private void dropTermsBefore(int termEpoch) {

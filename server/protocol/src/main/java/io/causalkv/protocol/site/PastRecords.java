@@ -16,7 +16,7 @@ import java.util.TreeMap;
 /**
  * The pasts that this node has saved as a lease grantor. Each is in the log and in the {@link SiteContextMirror}, so that either
  * may be an old image. One copy alone proves nothing, because it may be that image. Nor do two copies from before a reboot,
- * which may be an image of the whole machine.
+ * which may be an image of the whole machine, or from before the start of a clone ({@link CopyRegistry}).
  */
 final class PastRecords {
 
@@ -37,6 +37,7 @@ final class PastRecords {
     private final LocalNode node;
     private final DiskVerifier verifier;
     private final FrontierTracker tracker;
+    private final CopyRegistry copies;
     /** The newest past that was handed to {@code mirror}, which may not be durable yet. */
     private final Map<Integer, Context> submittedPastsBySiteId = new HashMap<>();
 
@@ -46,7 +47,8 @@ final class PastRecords {
 
     private SiteContextMirror mirror = SiteContextMirror.NONE;
 
-    PastRecords(LocalNode node, DiskVerifier verifier, FrontierTracker tracker) {
+    PastRecords(LocalNode node, DiskVerifier verifier, FrontierTracker tracker, CopyRegistry copies) {
+        this.copies = copies;
         this.tracker = tracker;
         this.node = node;
         this.verifier = verifier;
@@ -69,7 +71,7 @@ final class PastRecords {
     boolean isIntact(int siteId) {
         // A stalled log cannot conclude the verification, but the peers' statuses still expose a rollback.
         boolean isUnrefuted = SiteFrontier.isLogStalled(node) && tracker.isConnected() && verifier.allowsReads();
-        return (verifier.isVerified() || isUnrefuted) && hasCurrentCopies(siteId);
+        return (verifier.isVerified() || isUnrefuted) && copies.isRegistered() && hasCurrentCopies(siteId);
     }
 
     Context getPast(int siteId) {
@@ -162,7 +164,7 @@ final class PastRecords {
     /** A recovery adds a frontier to the past that is above every position from before the start. */
     private boolean mayBeFromImage(int siteId) {
         LogRecord.SiteContextAdvanced logged = node.state().findSiteContext(siteId);
-        long unverifiedMicros = node.disk().getUnverifiedTimeMicros();
+        long unverifiedMicros = copies.getUnverifiedMicros();
         return unverifiedMicros > 0
                 && logged != null
                 && logged.past().getTimestamp()

@@ -253,8 +253,10 @@ final class SiteCommands {
                     false);
         }
         NodeSet silentIds = environment.frontier().findSilentNodeIds();
-        String outage =
-                silentIds.isEmpty() ? "" : " (after a reboot or a lost disk, until the nodes " + silentIds + " return)";
+        String outage = silentIds.isEmpty()
+                ? ""
+                : " (after a reboot, a lost disk, or a restart without most sites, until the nodes " + silentIds
+                        + " return)";
         return new Refusal(
                 ErrorCode.ISOLATED,
                 "the site's session needs a majority of the nodes " + leaseGrantors.nodeIds()

@@ -22,6 +22,7 @@ record SiteEnvironment(
         SiteFrontier frontier,
         MapExchange maps,
         PastRecords records,
+        CopyRegistry copies,
         AtomicLong nextReportNumber,
         Queue<PeerMessage.SiteSession> localMessages,
         Runnable localDelivery) {

@@ -52,6 +52,7 @@ public final class SiteSession {
     private final ContextStamper stamper;
     private final SiteEnvironment environment;
     private final PastRecords records;
+    private final CopyRegistry copies;
     private final Map<Integer, Term> termsBySiteId = new TreeMap<>();
     private final Map<Integer, LeaseGrantor> leaseGrantorsBySiteId = new TreeMap<>();
     /** Null while the map does not have this node. */
@@ -68,12 +69,14 @@ public final class SiteSession {
             FrontierTracker tracker) {
         this.node = node;
         stamper = new ContextStamper(node.state());
-        records = new PastRecords(node, verifier, tracker);
+        copies = new CopyRegistry(node);
+        records = new PastRecords(node, verifier, tracker, copies);
         environment = new SiteEnvironment(
                 node,
                 new SiteFrontier(node, tracker, compactor, coverage),
                 maps,
                 records,
+                copies,
                 new AtomicLong(1),
                 new ArrayDeque<>(),
                 this::deliverLocalMessages);
@@ -154,12 +157,19 @@ public final class SiteSession {
     }
 
     public void handleMessage(int senderId, PeerMessage.SiteSession message) {
-        dispatchMessage(senderId, message);
+        switch (message.body()) {
+            case SiteSessionMessage.CopyRequest request -> copies.handleRequest(senderId, request);
+            case SiteSessionMessage.CopyReply reply -> copies.handleReply(senderId, reply);
+            default -> dispatchMessage(senderId, message);
+        }
         deliverLocalMessages();
     }
 
     public void handleTick() {
         records.handleTick();
+        if (node.state().getMaxSiteContextTimestamp() > 0 || !leaseGrantorsBySiteId.isEmpty()) {
+            copies.handleTick();
+        }
         termsBySiteId.values().forEach(this::recoverMissingRecord);
         leaseGrantorsBySiteId.values().forEach(LeaseGrantor::handleTick);
         if (commands != null) {
@@ -236,6 +246,8 @@ public final class SiteSession {
             case SiteSessionMessage.Release release -> getLeaseGrantor(term).handleRelease(release.holderId());
             case SiteSessionMessage.PastReply reply -> getLeaseGrantor(term).handlePastReply(senderId, reply);
             case SiteSessionMessage.PastRequest request -> handlePastRequest(senderId, term, request);
+            case SiteSessionMessage.CopyRequest _, SiteSessionMessage.CopyReply _ ->
+                throw new IllegalStateException("message=" + message + " belongs to no term");
             case SiteSessionMessage.Recovering _ -> {
                 if (commands != null) {
                     commands.handleRecovering();

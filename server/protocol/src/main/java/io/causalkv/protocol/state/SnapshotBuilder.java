@@ -43,6 +43,7 @@ final class SnapshotBuilder {
         }
         records.add(new LogRecord.FrontierAdvanced(state.getFrontier(), state.getSettleFrontier()));
         records.addAll(state.listSiteContexts());
+        records.addAll(state.listRegisteredCopies());
         holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));
         holds.getActiveHolds().forEach(hold -> records.addAll(holds.listPropagations(hold.name())));
         records.addAll(holds.listBackupHolds());

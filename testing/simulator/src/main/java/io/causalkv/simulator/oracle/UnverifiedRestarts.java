@@ -28,6 +28,7 @@ public final class UnverifiedRestarts implements ClusterObserver {
     private final BitSet lostIds = new BitSet();
 
     private final Map<Integer, Integer> rebootCountByNodeId = new HashMap<>();
+    private final Map<Integer, Long> unverifiedMicrosByNodeId = new HashMap<>();
     private final BitSet unverifiedShardIds = new BitSet();
 
     private UnverifiedRestarts(SimulatedCluster cluster) {
@@ -51,11 +52,26 @@ public final class UnverifiedRestarts implements ClusterObserver {
     }
 
     private boolean mayHaveLostPeriod(Key key) {
-        return cluster.getEnvironment().counters().getSum("fault.raise_frontier") > 0
-                || cluster.getReplicas(key).stream().anyMatch(SimulatedNode::hasRestoredImage);
+        return hasForgedFrontier() || cluster.getReplicas(key).stream().anyMatch(SimulatedNode::hasRestoredImage);
+    }
+
+    private boolean hasForgedFrontier() {
+        return cluster.getEnvironment().counters().getSum("fault.raise_frontier") > 0;
+    }
+
+    /** A forged frontier above the stream of a restarted node is the evidence of a clone, so that start counts as a reboot. */
+    private void recordRefutedRestarts() {
+        if (hasForgedFrontier()) {
+            restartedIds.stream()
+                    .filter(id -> cluster.getNode(id).getUnverifiedTimeMicros()
+                            > unverifiedMicrosByNodeId.getOrDefault(id, Long.MAX_VALUE))
+                    .forEach(rebootedIds::set);
+            recordUnverifiedShards();
+        }
     }
 
     public boolean isInUnverifiedShard(Key key) {
+        recordRefutedRestarts();
         return unverifiedShardIds.stream()
                 .anyMatch(shardId ->
                         cluster.getMap().isDescendant(cluster.getShard(key).id(), shardId));
@@ -63,10 +79,12 @@ public final class UnverifiedRestarts implements ClusterObserver {
 
     @Override
     public void handleNodeStopping(SimulatedNode node) {
+        recordRefutedRestarts();
         for (int nodeId : restartedIds.stream().filter(this::hasRecovered).toArray()) {
             List.of(restartedIds, rebootedIds, lostIds).forEach(nodeIds -> nodeIds.clear(nodeId));
         }
         rebootCountByNodeId.put(node.getId(), node.getRebootCount());
+        unverifiedMicrosByNodeId.put(node.getId(), node.getUnverifiedTimeMicros());
     }
 
     @Override

@@ -176,8 +176,11 @@ class AggregatorTest {
             cluster.injectFault(NodeAction.PAUSE, 700 * MILLISECOND, nodeId);
             assertThat(countProbes(2 * SECOND)).isZero();
         }
-        cluster.injectFault(NodeAction.KILL, 2 * SECOND, aggregatorId);
+        cluster.injectFault(NodeAction.KILL, 6 * SECOND, aggregatorId);
         assertThat(countProbes(6 * SECOND)).isZero();
+        // The restarted node opens on-demand routes to its registrars.
+        cluster.runFor(4 * ProtocolConfig.DEFAULT.failureTimeoutMicros());
+        assertThat(countProbes(4 * SECOND)).isZero();
     }
 
     private void dropDirectedLink(long durationMicros, int senderId, int receiverId) {

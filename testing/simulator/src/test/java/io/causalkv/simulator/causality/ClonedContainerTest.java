@@ -15,6 +15,8 @@ import io.causalkv.simulator.support.ScriptedCluster;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A clone of the directories of node 0 runs elsewhere, and the untouched original then starts again, so its host confirms its
@@ -63,7 +65,35 @@ class ClonedContainerTest {
         assertThat(hasSiteContext()).isFalse();
     }
 
-    /** The running nodes have the same state and inputs as without the clone, so only the token has evidence. */
+    /** Only node 5 has logged the start of the clone, and it has no replica. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void discardsTheSiteContextIfTheClonesPeersFailWithIt(boolean restartsAgain) {
+        cluster.injectFault(NodeAction.KILL, 9 * SECOND, 3, 4);
+        startClone();
+        assertThat(canAccessPast(Access.READ)).isTrue();
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 1, 2);
+        cluster.injectFault(NodeAction.KILL, 2 * SECOND, 5);
+        startOriginal();
+        if (restartsAgain) {
+            node.killNode();
+            node.startNode();
+            cluster.runFor(8 * SECOND);
+        }
+
+        assertThat(hasSiteContext()).isFalse();
+    }
+
+    /** The original could later start with only the three other sites. */
+    @Test
+    void refusesTheSiteContextAtACloneThatMostSitesHaveNotHeard() {
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 3, 4, 5);
+        startClone();
+
+        assertThat(canAccessPast(Access.READ)).isFalse();
+    }
+
+    /** The clone has not voted, and only the token has evidence of it. */
     @Test
     void refusesTheTokenOfTheCloneIfNoRunningNodeHasHeardIt() {
         cluster.injectFault(NodeAction.KILL, 10 * SECOND, 2, 3, 4);
@@ -94,10 +124,14 @@ class ClonedContainerTest {
 
     /** A write needs the recovered past. Without it, a read gets a bound that covers the clone's period. */
     private boolean hasSiteContext() {
+        return canAccessPast(Access.WRITE);
+    }
+
+    private boolean canAccessPast(Access access) {
         SiteSession session = node.getProtocol().getSiteSession();
         var hasPast = new CompletableFuture<Boolean>();
-        node.runAction(_ -> session.awaitPast(
-                Access.WRITE, session.getNextReportNumber(), refusal -> hasPast.complete(refusal == null)));
+        node.runAction(_ ->
+                session.awaitPast(access, session.getNextReportNumber(), refusal -> hasPast.complete(refusal == null)));
         cluster.runUntil(hasPast::isDone, 30 * SECOND);
         return hasPast.join();
     }

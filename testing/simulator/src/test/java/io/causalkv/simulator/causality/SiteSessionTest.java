@@ -17,6 +17,7 @@ import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.site.LeaseGrantors;
 import io.causalkv.protocol.site.SiteSession.Access;
 import io.causalkv.simulator.SeedRunner;
@@ -70,6 +71,8 @@ class SiteSessionTest {
     private int[] siteNodeIds;
     /** For each message of the session that has been sent, an action that delivers it. */
     private final List<Runnable> deliveries = new ArrayList<>();
+
+    private final List<Class<?>> messageTypes = new ArrayList<>();
 
     private int maxRequestDotCount;
 
@@ -140,11 +143,14 @@ class SiteSessionTest {
     }
 
     @Test
-    void sendsNothingBeforeTheFirstCommandOrLongAfterTheLast() {
+    void sendsOnlyItsStartBeforeTheFirstCommandAndNothingLongAfterTheLast() {
         startSite(3);
         cluster.startWorkload(ScriptedCluster.KEYS, 5);
         cluster.injectFault(NodeAction.KILL, SECOND, FIRST_NODE);
         cluster.runFor(6 * SECOND);
+        assertThat(messageTypes).containsOnly(SiteSessionMessage.CopyRequest.class, SiteSessionMessage.CopyReply.class);
+        deliveries.clear();
+        cluster.runFor(2 * SECOND);
         assertThat(deliveries).isEmpty();
 
         assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
@@ -872,7 +878,8 @@ class SiteSessionTest {
         cluster.getCluster().setFilter(new MessageFilter() {
             @Override
             public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
-                if (message instanceof PeerMessage.SiteSession) {
+                if (message instanceof PeerMessage.SiteSession session) {
+                    messageTypes.add(session.body().getClass());
                     deliveries.add(() -> cluster.getNode(receiverId)
                             .runAction(protocol -> protocol.handleMessage(senderId, message)));
                 }

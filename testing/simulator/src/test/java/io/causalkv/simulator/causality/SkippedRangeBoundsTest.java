@@ -60,6 +60,8 @@ class SkippedRangeBoundsTest {
             cluster.getNode(nodeId).cutPower();
             cluster.getNode(nodeId).restoreBackup();
         }
+        // A status that is still in flight would give the restarted nodes the time of the lost period.
+        cluster.runFor(SECOND / 10);
         restartWithClocksBehind(18 * SECOND);
         assertThat(writer.checked
                         .getState()

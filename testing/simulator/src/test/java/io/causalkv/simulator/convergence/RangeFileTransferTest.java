@@ -49,6 +49,7 @@ final class RangeFileTransferTest {
     private final Set<Key> sentKeys = new HashSet<>();
     private Predicate<PeerMessage> isDropped = _ -> false;
     private boolean dropsFrontierToReceiver;
+    private int stalledSourceId = -1;
     private ScriptedCluster cluster;
     private long sentBytes;
 
@@ -79,6 +80,8 @@ final class RangeFileTransferTest {
     @CsvSource({"KILL, 2", "POWER_LOSS, 2", "PAUSE, 2", "KILL, 0", "PAUSE, 1"})
     void resumesAfterTheRestoredPieces(NodeAction action, int nodeId) {
         startCluster(ScriptedCluster.MAP, 100, 0);
+        // The fault must interrupt a piece. Otherwise the other source can finish without a further request.
+        stalledSourceId = Math.min(nodeId, 1);
         wipeNode(2);
         cluster.runUntil(
                 () -> KEYS.stream()
@@ -92,6 +95,7 @@ final class RangeFileTransferTest {
 
         requests.clear();
         cluster.injectFault(action, 10 * SECOND, nodeId);
+        stalledSourceId = -1;
         cluster.runFor(10 * SECOND);
 
         assertEveryReplicaServes();
@@ -244,7 +248,10 @@ final class RangeFileTransferTest {
             public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
                 recordMessage(senderId, message.unwrapContent());
                 boolean isFrontier = receiverId == 2 && message.unwrapContent() instanceof PeerMessage.FrontierMessage;
-                return isDropped.test(message.unwrapContent()) || (isFrontier && dropsFrontierToReceiver)
+                boolean isStalled = senderId == stalledSourceId
+                        && message.unwrapContent() instanceof PeerMessage.TransferChunk chunk
+                        && chunk.data().fileBytes().length > 0;
+                return isDropped.test(message.unwrapContent()) || isStalled || (isFrontier && dropsFrontierToReceiver)
                         ? null
                         : message;
             }

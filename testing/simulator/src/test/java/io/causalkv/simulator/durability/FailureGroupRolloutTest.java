@@ -46,6 +46,7 @@ class FailureGroupRolloutTest {
                 originId,
                 peerId);
         var changer = new TopologyChanger(cluster.getCluster(), cluster.testbed.faults());
+        changer.withholdMapsFrom(originId, peerId);
         changer.submitChange(planner -> planner.setFailureGroup(
                 "grid",
                 List.of(MAP.getSiteOf(originId).name(), MAP.getSiteOf(peerId).name())));
