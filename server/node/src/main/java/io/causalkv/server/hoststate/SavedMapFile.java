@@ -2,6 +2,8 @@ package io.causalkv.server.hoststate;
 
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.storage.io.Disk;
 import java.io.IOException;
@@ -31,15 +33,30 @@ public final class SavedMapFile {
     private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
     private volatile @Nullable ClusterMap newestMap;
 
-    /** Reads the file. Blocks. */
-    public SavedMapFile(Path markerFile, Executor blockingExecutor) {
+    /**
+     * Reads the file. Blocks.
+     *
+     * @param loggedMap that of the node's volume, or null if it is empty
+     * @throws IllegalArgumentException if the volume is so old that the saved map would erase one of its shards
+     */
+    public SavedMapFile(Path markerFile, int nodeId, @Nullable ClusterMap loggedMap, Executor blockingExecutor)
+            throws IOException {
         file = markerFile.resolveSibling(markerFile.getFileName() + "-map");
         this.blockingExecutor = blockingExecutor;
-        savedMap = readMap();
-        newestMap = savedMap;
+        ClusterMap saved = readMap();
+        if (saved != null && loggedMap != null && saved.getEpoch() > loggedMap.getEpoch()) {
+            checkVolume(nodeId, loggedMap, saved);
+            if (!FeatureLevels.hasLevel6(loggedMap)) {
+                // An operator may have undone the upgrade with snapshots, and nodes of the earlier release may run.
+                Files.delete(file);
+                saved = null;
+            }
+        }
+        savedMap = saved;
+        newestMap = saved;
     }
 
-    /** Returns the map that the file had at the node's start, or null if it was missing or damaged. */
+    /** Returns the map that the node should install at its start, or null. */
     public @Nullable ClusterMap findMap() {
         return savedMap;
     }
@@ -50,6 +67,29 @@ public final class SavedMapFile {
         if (FeatureLevels.hasLevel6(map) && map.getEpoch() > (previous == null ? 0 : previous.getEpoch())) {
             newestMap = map;
             lastWrite = lastWrite.thenRunAsync(() -> writeMap(map), blockingExecutor);
+        }
+    }
+
+    /** The present members of such a shard may have lost their volumes too, and this node cannot know that. */
+    private void checkVolume(int nodeId, ClusterMap loggedMap, ClusterMap saved) {
+        for (Shard shard : saved.getShards()) {
+            int ancestorId = shard.id();
+            while (ancestorId >= loggedMap.getShards().size()) {
+                ancestorId = saved.getShards().get(ancestorId).parentId();
+            }
+            Member former = loggedMap.getShards().get(ancestorId).findMember(nodeId);
+            Member current = shard.findMember(nodeId);
+            if (former != null
+                    && former.isServing()
+                    && (current == null || current.joinEpoch() != former.joinEpoch())) {
+                throw new IllegalArgumentException("the data directory is an old copy, from map epoch "
+                        + loggedMap.getEpoch() + ", and has shard " + shard.id()
+                        + ", which this node had given up by epoch "
+                        + saved.getEpoch()
+                        + ". If the other replicas are intact, start with an empty directory. Otherwise"
+                        + " read the copy with 'causalkv node --salvage' and 'causalkv accept-loss --source'. To return the"
+                        + " whole cluster to the old topology, delete " + file + " and its counterpart on every node");
+            }
         }
     }
 
