@@ -19,6 +19,7 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | deadline of a write | the flag 2 of `Write`, and 8 bytes | the time from which a time to live counts |
 | keyspaces of a repository restore | the flag `1 << 13` in a hold's part count, and a list of names. Replies to commands omit it | a restore expires only its own keyspaces' cursors and proofs |
 | settled position of a directory backup | `format_version` 3 of `manifest.json` | a backup proves only the deletes of writes that it had |
+| repositories with rows of level 6 | `format_version` 2 in the main store's `repository.json.gz`, and `max_feature_level` in an export task | the commands of release 0.4.0 refuse, or are refused |
 | undecided writes in a backup | `has_undecided_writes` in a shard's cursor is true | the shard is scanned again once they are decided |
 | refusals | the error numbers 17 and 18, in wire version 4 | a passed deadline, a conflict with a transaction |
 | statuses of decisions | a byte with the bit 0x80 and flags before a decision or a change of the register; consensus message type 9 | [clean votes and validations](logged-votes.md), and the expiry that a decision extends (tag 1) |

@@ -7,6 +7,7 @@ import io.causalkv.backup.store.StoreRefusedException;
 import io.causalkv.backup.task.ClusterTasks;
 import io.causalkv.backup.task.TaskResult;
 import io.causalkv.backup.task.TaskSpec;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.protocol.backup.BackupRun;
 import io.causalkv.protocol.backup.ExportException;
 import java.io.IOException;
@@ -161,7 +162,8 @@ final class BackupDriver {
                     routes,
                     restrictions,
                     destination.getTarget(),
-                    options.maxBytesPerSecond());
+                    options.maxBytesPerSecond(),
+                    FeatureLevels.SUPPORTED.max());
             String phase = task.request().cursor() == null ? "Copying" : "Changes";
             var result = new FutureTask<>(() -> cluster.runTask(
                     task.nodeId(),

@@ -67,7 +67,7 @@ public final class DirectoryBackup {
             try (var repository = new Repository(RepositoryAddress.of(url, Map.of(), S3Credentials.NONE))) {
                 Manifest manifest = new BackupConverter(
                                 repository, result.contents(), result.cut().position(), options.progress())
-                        .writeBackup(writer, _ -> true, FeatureLevels.hasLevel6(map));
+                        .writeBackup(writer, _ -> true, FeatureLevels.hasLevel6(cluster.getMap()));
                 return new Result(manifest, result.cut().incompleteOrigins());
             }
         }

@@ -90,6 +90,9 @@ public record RepositoryBackup(
         try {
             BackupDriver.Result result =
                     new BackupDriver(cluster, hold, destination, options).runBackup(planStart(earlier, map, routes));
+            if (FeatureLevels.hasLevel6(cluster.getMap())) {
+                repository.raiseFormatVersion();
+            }
             BackupSummary summary = repository.commitBackup(number, result.contents(), result.cut());
             hold.advanceHolds(result.contents(), summary.cutPosition());
             return summary;

@@ -20,6 +20,7 @@ import io.causalkv.client.Session;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.protocol.backup.BackupChain;
 import io.causalkv.protocol.backup.BackupRun;
 import io.causalkv.protocol.backup.ExportException;
@@ -72,6 +73,7 @@ class RepositoryFailureTest {
             var backup =
                     new RepositoryBackup(tasks, repository, BackupOptions.DEFAULT, Duration.ofSeconds(1), Set.of());
             backup.takeBackup(false);
+            assertThat(repository.readIdentity().formatVersion()).isEqualTo(2);
             Files.createFile(directory.resolve("data/00000002"));
             session.deleteValue(key);
             waitUntil(() -> BackupFixtures.listKeys(node).contains(key));
@@ -95,7 +97,8 @@ class RepositoryFailureTest {
                 Routes.MAIN_STORE,
                 Map.of("carts", List.of("eu")),
                 null,
-                0);
+                0,
+                FeatureLevels.SUPPORTED.max());
 
         assertThatExceptionOfType(ExportException.class)
                 .isThrownBy(() -> tasks.runTask(tasks.listMemberIds().getFirst(), spec, _ -> {}))
@@ -157,6 +160,23 @@ class RepositoryFailureTest {
                     .isThrownBy(() -> restorer.restoreBackup(false))
                     .withMessageContaining("topology upgrade");
         }
+    }
+
+    @Test
+    void refusesAnExportOfACommandThatNamesNoFeatureLevel() {
+        var spec = new TaskSpec.Export(
+                new ExportRequest(0, 0, 0, 1, null, 0),
+                1,
+                Segment.createName(1),
+                Routes.MAIN_STORE,
+                null,
+                null,
+                0,
+                null);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> tasks.runTask(tasks.listMemberIds().getFirst(), spec, _ -> {}))
+                .withMessageContaining("Use the command line of the nodes' release");
     }
 
     /** A cluster that has returned to an earlier map would silently omit those rows. */

@@ -34,7 +34,11 @@ public final class Repository implements AutoCloseable {
 
     static final String BACKUP_DIRECTORY = "backups";
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FIRST_FORMAT_VERSION = 1;
+
+    /** The same objects, but with rows of feature level 6. */
+    private static final int FORMAT_VERSION = 2;
+
     private static final String SUFFIX = ".json.gz";
 
     /** The object that marks each store of a repository. */
@@ -90,14 +94,14 @@ public final class Repository implements AutoCloseable {
         String expectedClusterId = Manifest.formatClusterId(clusterId);
         Identity identity = markStore(
                 getMainStore(),
-                new Identity(FORMAT_VERSION, ThreadLocalRandom.current().nextLong(), expectedClusterId));
+                new Identity(FIRST_FORMAT_VERSION, ThreadLocalRandom.current().nextLong(), expectedClusterId));
         if (!identity.clusterId.equals(expectedClusterId)) {
             throw new IllegalArgumentException(
                     "%s has the backups of cluster %s, and this is cluster %s; use another URL"
                             .formatted(describeRepository(), identity.clusterId, expectedClusterId));
         }
         for (String region : getAddress().urlsByRegion().keySet()) {
-            if (!markStore(getStore(region), identity).equals(identity)) {
+            if (markStore(getStore(region), identity).id != identity.id) {
                 throw new IllegalArgumentException(
                         getStore(region).describeObject("") + " belongs to another repository; use another URL");
             }
@@ -108,6 +112,17 @@ public final class Repository implements AutoCloseable {
             }
         }
         return identity;
+    }
+
+    /** Makes release 0.4.0 refuse the repository. Call it before the commit of a backup with rows of feature level 6. */
+    public void raiseFormatVersion() throws IOException {
+        Identity identity = readIdentity();
+        if (identity.formatVersion < FORMAT_VERSION) {
+            getMainStore()
+                    .putObject(
+                            IDENTITY_NAME,
+                            BackupJson.encodeObject(new Identity(FORMAT_VERSION, identity.id, identity.clusterId)));
+        }
     }
 
     public Identity readIdentity() throws IOException {
@@ -296,9 +311,9 @@ public final class Repository implements AutoCloseable {
 
     private static Identity readIdentity(ObjectStore store) throws IOException {
         Identity identity = BackupJson.readObject(store, IDENTITY_NAME, Identity.class);
-        if (identity.formatVersion != FORMAT_VERSION) {
+        if (identity.formatVersion < FIRST_FORMAT_VERSION || identity.formatVersion > FORMAT_VERSION) {
             throw new StoreRefusedException(store.describeObject(IDENTITY_NAME) + " has format_version "
-                    + identity.formatVersion + "; this release reads version " + FORMAT_VERSION);
+                    + identity.formatVersion + "; this release reads versions 1 to " + FORMAT_VERSION);
         }
         return identity;
     }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -30,6 +31,7 @@ final class ExportTask {
     private static final long MAX_SORTED_BYTES = 16 << 20;
 
     private static final int ROW_HEAP_OVERHEAD_BYTES = 128;
+    private static final int RELEASE_0_4_FEATURE_LEVEL = 5;
     private static final Comparator<Row> NEWEST_FIRST =
             Comparator.comparing(Row::key).thenComparing(Row::version, Comparator.reverseOrder());
 
@@ -53,7 +55,7 @@ final class ExportTask {
             // Waiting for a late stream does not need the permit, and a failure must not queue behind other exports.
             List<Row> firstPage = Futures.waitForResult(readRows(opened.export));
             // The snapshot of a cut may be taken under a later map than that of its start.
-            checkRestrictions(spec, LoopCalls.callProtocol(node, (protocol, done) -> done.accept(protocol.getMap())));
+            checkMap(spec, LoopCalls.callProtocol(node, (protocol, done) -> done.accept(protocol.getMap())));
             if (firstPage.isEmpty()) {
                 return new TaskResult(0, fetchResult(opened.export), null);
             }
@@ -70,7 +72,13 @@ final class ExportTask {
         }
     }
 
-    private static void checkRestrictions(TaskSpec.Export spec, ClusterMap map) {
+    private static void checkMap(TaskSpec.Export spec, ClusterMap map) {
+        int featureLevel = map.getProperties().featureLevel();
+        // An older command would neither apply the tombstones of hashes, nor mark a repository as having them.
+        if (featureLevel > Objects.requireNonNullElse(spec.maxFeatureLevel(), RELEASE_0_4_FEATURE_LEVEL)) {
+            throw new IllegalArgumentException("the cluster has feature level " + featureLevel
+                    + ", whose rows this command cannot back up or export. Use the command line of the nodes' release");
+        }
         if (spec.restrictions() != null && !spec.restrictions().equals(Routes.findRestrictions(map))) {
             throw new ExportException(
                     "the regions of a keyspace differ from those for which the backup has chosen its stores",

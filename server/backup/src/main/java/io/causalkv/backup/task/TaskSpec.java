@@ -36,6 +36,7 @@ public sealed interface TaskSpec {
      * @param restrictions those for which {@code routes} were planned, or null if the routes apply under any map
      * @param target null to send the objects to the command
      * @param maxBytesPerSecond of rows before compression, or 0
+     * @param maxFeatureLevel the highest whose rows the command understands. Null from release 0.4.0
      */
     record Export(
             ExportRequest request,
@@ -44,7 +45,8 @@ public sealed interface TaskSpec {
             Routes routes,
             @Nullable Map<String, List<String>> restrictions,
             @Nullable Target target,
-            long maxBytesPerSecond)
+            long maxBytesPerSecond,
+            @Nullable Integer maxFeatureLevel)
             implements TaskSpec {}
 
     record Verify(Target target, Segment segment) implements TaskSpec {}
