@@ -57,20 +57,65 @@ public final class HashExpiryCheck {
 
     /** {@code write} has the context that its client has sent. */
     public void handleWrite(Request.Write write, Consumer<Reply> onReply) {
-        if ((putsField(write) || deletesHash(write))
-                && FeatureLevels.hasLevel6(node.getMap())
-                && PartitionHeader.fitsPartition(write.key())
-                && !node.state().getHolds().admitsVersion(write.version())) {
+        boolean needsCheck = hasFieldWrite(write, true) || deletesHash(write);
+        if (!(needsCheck || hasFieldWrite(write, false))
+                || !FeatureLevels.hasLevel6(node.getMap())
+                || !PartitionHeader.fitsPartition(write.key())
+                || node.state().getHolds().admitsVersion(write.version())) {
+            writeService.accept(write, onReply);
+        } else if (needsCheck) {
             new Attempt(write, onReply).run();
         } else {
-            writeService.accept(write, onReply);
+            writeService.accept(write, reply -> {
+                onReply.accept(reply);
+                if (reply instanceof Reply.Done done) {
+                    endExpiryIfEmpty(write.key(), done.context());
+                }
+            });
         }
     }
 
-    private static boolean putsField(Request.Write write) {
+    /** Follows a delete, because an import's puts cannot end an expiry. A failure is left to the next put. */
+    private void endExpiryIfEmpty(Key key, Context context) {
+        Replica replica = node.state().findReplicaByLocator(key.getLocator());
+        if (replica != null) {
+            MaskLookup.findMask(node, replica, key, context, mask -> {
+                if (mask.hasPendingExpiry()) {
+                    findField(key, context, reply -> {
+                        if (reply instanceof Reply.Page page && page.items().isEmpty()) {
+                            clientService.accept(createExpiryRemoval(key, page.context()), _ -> {});
+                        }
+                    });
+                }
+            });
+        }
+    }
+
+    /** Reports a page that is empty only if the hash is. One page from the end spares the search all tombstones of a queue. */
+    private void findField(Key key, Context context, Consumer<Reply> onReply) {
+        var fields = new KeyRange(key.withSortKey(LOWEST_FIELD), null);
+        clientService.accept(
+                createScan(fields.reverseOrder(), LAST_PAGE_LIMIT, context, Request.ScanMode.MASKED), reply -> {
+                    if (reply instanceof Reply.Page page && !page.items().isEmpty()) {
+                        onReply.accept(reply);
+                    } else {
+                        clientService.accept(createScan(fields, 1, context, Request.ScanMode.FIRST_FIELD), onReply);
+                    }
+                });
+    }
+
+    private static Request createScan(KeyRange range, int limit, Context context, Request.ScanMode mode) {
+        return new Request.Scan(0, range, limit, context, true, false, Request.Scan.SINGLE_PAGE, mode);
+    }
+
+    private static Request createExpiryRemoval(Key key, Context context) {
+        return new Request.Transact(0, Transaction.of(new Step.RemoveExpiryIfEmpty(key)), context);
+    }
+
+    private static boolean hasFieldWrite(Request.Write write, boolean isPut) {
         for (int index = 0; index < write.items().size(); index++) {
             WriteItem item = write.items().get(index);
-            if (item.value() != null && PartitionHeader.isFieldKey(item.key())) {
+            if ((item.value() != null) == isPut && PartitionHeader.isFieldKey(item.key())) {
                 return true;
             }
         }
@@ -122,31 +167,20 @@ public final class HashExpiryCheck {
             long timestamp = write.version().timestamp();
             long expiry = Math.min(mask.pendingExpiry(), mask.passedExpiry());
             boolean deletesHash = deletesHash(write);
-            if ((putsField(write) && mask.masksByTime(timestamp))
+            if ((hasFieldWrite(write, true) && mask.masksByTime(timestamp))
                     || (deletesHash
                             && timestamp < expiry
                             && expiry <= node.clock().getTimeMicros())) {
                 refuseVersion();
             } else if (!deletesHash && mask.hasPendingExpiry() && timestamp < expiry) {
-                findLastField(expiry);
+                checkFields(expiry);
             } else {
                 writeService.accept(write, onReply);
             }
         }
 
-        /** One page from the end spares most puts the search, which in a queue would pass all tombstones. */
-        private void findLastField(long expiry) {
-            scanFields(getFieldRange().reverseOrder(), LAST_PAGE_LIMIT, Request.ScanMode.MASKED, reply -> {
-                if (reply instanceof Reply.Page page && !page.items().isEmpty()) {
-                    writeService.accept(write, onReply);
-                } else {
-                    findFirstField(expiry);
-                }
-            });
-        }
-
-        private void findFirstField(long expiry) {
-            scanFields(getFieldRange(), 1, Request.ScanMode.FIRST_FIELD, reply -> {
+        private void checkFields(long expiry) {
+            findField(key, write.context(), reply -> {
                 if (!(reply instanceof Reply.Page page)) {
                     forwardFailure(reply);
                 } else if (page.items().isEmpty()) {
@@ -157,20 +191,8 @@ public final class HashExpiryCheck {
             });
         }
 
-        private KeyRange getFieldRange() {
-            return new KeyRange(key.withSortKey(LOWEST_FIELD), null);
-        }
-
-        private void scanFields(KeyRange range, int limit, Request.ScanMode mode, Consumer<Reply> onPage) {
-            clientService.accept(
-                    new Request.Scan(
-                            write.id(), range, limit, write.context(), true, false, Request.Scan.SINGLE_PAGE, mode),
-                    onPage);
-        }
-
         private void endExpiry(Context context, long expiry) {
-            var transact = new Request.Transact(write.id(), Transaction.of(new Step.RemoveExpiryIfEmpty(key)), context);
-            clientService.accept(transact, reply -> {
+            clientService.accept(createExpiryRemoval(key, context), reply -> {
                 if (!(reply instanceof Reply.Transacted transacted)) {
                     forwardFailure(reply);
                 } else if (transacted.context().getMaxPosition() >= expiry) {
@@ -199,10 +221,7 @@ public final class HashExpiryCheck {
 
         /** An indeterminate transaction leaves the put unwritten, so the put's failure is determinate. */
         private void forwardFailure(Reply reply) {
-            if (!(reply instanceof Reply.Failure failure)) {
-                onReply.accept(reply);
-                return;
-            }
+            var failure = (Reply.Failure) reply;
             onReply.accept(new Reply.Failure(
                     write.id(),
                     failure.code() == ErrorCode.WRITE_ABORTED ? ErrorCode.NOT_ENOUGH_REPLICAS : failure.code(),

@@ -16,6 +16,7 @@ import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.support.HashCluster;
 import io.causalkv.simulator.support.ScriptedCluster;
@@ -42,14 +43,29 @@ final class EmptiedHashTest {
 
     @Test
     void putAfterConcurrentDeletesOfLastTwoFieldsIsPermanent() {
-        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "a", "b"), getTime() + 4 * SECOND);
-        hash.deleteField(1, context, "a");
-        hash.deleteField(2, context, "b");
+        emptyHashConcurrently(getTime() + 4 * SECOND);
         hash.cluster.runFor(SECOND);
         hash.putFields(1, Context.EMPTY, "new");
         hash.cluster.runFor(5 * SECOND);
 
         assertThat(hash.readHash(2, Context.EMPTY)).containsExactly("new");
+    }
+
+    @Test
+    void fieldImportedIntoEmptiedHashIsPermanent() {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "old"), getTime() + 4 * SECOND);
+        hash.deleteField(1, context, "old");
+        hash.cluster.runFor(SECOND);
+        Request.Write item = hash.createWrite(Context.EMPTY, List.of("imported"), List.of());
+        long timestamp = item.version().timestamp();
+        PurgeHold hold = PurgeHold.createActive("carts", "", timestamp, timestamp, 1);
+        hash.cluster
+                .nodes
+                .getNode(1)
+                .runAction(protocol -> protocol.getPurgeHolds().mergeHold(hold));
+        hash.cluster.runFor(5 * SECOND);
+
+        assertThat(hash.readHash(2, hash.cluster.sendWrite(1, item))).containsExactly("imported");
     }
 
     @Test
@@ -112,11 +128,11 @@ final class EmptiedHashTest {
     @Test
     void refusesPutIfExpiryOfEmptiedHashPassesBeforeItsTransaction() {
         long expiry = getTime() + 2 * SECOND;
-        Context context = hash.deleteField(1, hash.setExpiry(hash.putFields(1, Context.EMPTY, "old"), expiry), "old");
+        emptyHashConcurrently(expiry);
         hash.cluster.runFor(expiry - getTime() - 5 * MILLISECOND);
 
         assertRefusal(
-                hash.cluster.sendRequest(1, hash.createWrite(context, List.of("new"), List.of())),
+                hash.cluster.sendRequest(1, hash.createWrite(Context.EMPTY, List.of("new"), List.of())),
                 ErrorCode.VERSION_EXPIRED);
     }
 
@@ -137,6 +153,16 @@ final class EmptiedHashTest {
         context = hash.putFields(1, context, "new");
         hash.cluster.runFor(10 * SECOND);
         assertThat(hash.readHash(2, context)).containsExactly("new");
+    }
+
+    /** Neither delete sees the other, so the expiry stays. */
+    private void emptyHashConcurrently(long expiry) {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "1", "2"), expiry);
+        hash.cluster.runFor(SECOND / 2);
+        for (int nodeId = 1; nodeId <= 2; nodeId++) {
+            Key field = HashCluster.toField(Integer.toString(nodeId));
+            var _ = hash.cluster.startRequest(nodeId, hash.createWrite(context, List.of(), List.of(field)));
+        }
     }
 
     private long getTime() {
