@@ -2,7 +2,6 @@ package io.causalkv.protocol.write;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
-import io.causalkv.core.KeyRange;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.PartitionMask;
 import io.causalkv.core.WriteItem;
@@ -20,6 +19,7 @@ import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.Replica;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the expiry of a hash that has ceased to exist from deleting a new field.
@@ -30,15 +30,11 @@ import java.util.function.Consumer;
  * the fields that were written between the two. See journal/partition-mask.md.
  */
 public final class HashExpiryCheck {
-    private static final byte[] LOWEST_FIELD = {0};
-
-    /** The header and the timer count toward the limit of a page. */
-    private static final int LAST_PAGE_LIMIT = 3;
-
     private final LocalNode node;
     private final ParkedRequests parked;
     private final BiConsumer<Request, Consumer<Reply>> clientService;
     private final BiConsumer<Request, Consumer<Reply>> writeService;
+    private final LiveFieldFinder finder;
 
     /**
      * @param clientService serves the scans and transactions of the check as those of a client
@@ -53,37 +49,39 @@ public final class HashExpiryCheck {
         this.parked = parked;
         this.clientService = clientService;
         this.writeService = writeService;
+        finder = new LiveFieldFinder(clientService);
     }
 
     /** {@code write} has the context that its client has sent. */
     public void handleWrite(Request.Write write, Consumer<Reply> onReply) {
-        boolean needsCheck = hasFieldWrite(write, true) || deletesHash(write);
-        if (!(needsCheck || hasFieldWrite(write, false))
+        boolean needsCheck = findField(write, true) != null || deletesHash(write);
+        Key deletedField = needsCheck ? null : findField(write, false);
+        if ((!needsCheck && deletedField == null)
                 || !FeatureLevels.hasLevel6(node.getMap())
                 || !PartitionHeader.fitsPartition(write.key())
                 || node.state().getHolds().admitsVersion(write.version())) {
             writeService.accept(write, onReply);
-        } else if (needsCheck) {
+        } else if (deletedField == null) {
             new Attempt(write, onReply).run();
         } else {
             writeService.accept(write, reply -> {
                 onReply.accept(reply);
                 if (reply instanceof Reply.Done done) {
-                    endExpiryIfEmpty(write.key(), done.context());
+                    endExpiryIfEmpty(deletedField, done.context());
                 }
             });
         }
     }
 
     /** Follows a delete, because an import's puts cannot end an expiry. A failure is left to the next put. */
-    private void endExpiryIfEmpty(Key key, Context context) {
-        Replica replica = node.state().findReplicaByLocator(key.getLocator());
+    private void endExpiryIfEmpty(Key field, Context context) {
+        Replica replica = node.state().findReplicaByLocator(field.getLocator());
         if (replica != null) {
-            MaskLookup.findMask(node, replica, key, context, mask -> {
+            MaskLookup.findMask(node, replica, field, context, mask -> {
                 if (mask.hasPendingExpiry()) {
-                    findField(key, context, reply -> {
-                        if (reply instanceof Reply.Page page && page.items().isEmpty()) {
-                            clientService.accept(createExpiryRemoval(key, page.context()), _ -> {});
+                    finder.findField(field, context, () -> {}, reply -> {
+                        if (reply instanceof Reply.Page page) {
+                            clientService.accept(createExpiryRemoval(field, page.context()), _ -> {});
                         }
                     });
                 }
@@ -91,35 +89,19 @@ public final class HashExpiryCheck {
         }
     }
 
-    /** Reports a page that is empty only if the hash is. One page from the end spares the search all tombstones of a queue. */
-    private void findField(Key key, Context context, Consumer<Reply> onReply) {
-        var fields = new KeyRange(key.withSortKey(LOWEST_FIELD), null);
-        clientService.accept(
-                createScan(fields.reverseOrder(), LAST_PAGE_LIMIT, context, Request.ScanMode.MASKED), reply -> {
-                    if (reply instanceof Reply.Page page && !page.items().isEmpty()) {
-                        onReply.accept(reply);
-                    } else {
-                        clientService.accept(createScan(fields, 1, context, Request.ScanMode.FIRST_FIELD), onReply);
-                    }
-                });
-    }
-
-    private static Request createScan(KeyRange range, int limit, Context context, Request.ScanMode mode) {
-        return new Request.Scan(0, range, limit, context, true, false, Request.Scan.SINGLE_PAGE, mode);
-    }
-
     private static Request createExpiryRemoval(Key key, Context context) {
         return new Request.Transact(0, Transaction.of(new Step.RemoveExpiryIfEmpty(key)), context);
     }
 
-    private static boolean hasFieldWrite(Request.Write write, boolean isPut) {
-        for (int index = 0; index < write.items().size(); index++) {
+    /** Returns the last field that {@code write} puts or, unless {@code isPut}, deletes. */
+    private static @Nullable Key findField(Request.Write write, boolean isPut) {
+        for (int index = write.items().size() - 1; index >= 0; index--) {
             WriteItem item = write.items().get(index);
             if ((item.value() != null) == isPut && PartitionHeader.isFieldKey(item.key())) {
-                return true;
+                return item.key();
             }
         }
-        return false;
+        return null;
     }
 
     private static boolean deletesHash(Request.Write write) {
@@ -166,27 +148,30 @@ public final class HashExpiryCheck {
         private void checkMask(PartitionMask mask) {
             long timestamp = write.version().timestamp();
             long expiry = Math.min(mask.pendingExpiry(), mask.passedExpiry());
+            Key field = findField(write, true);
             boolean deletesHash = deletesHash(write);
-            if ((hasFieldWrite(write, true) && mask.masksByTime(timestamp))
+            if ((field != null && mask.masksByTime(timestamp))
                     || (deletesHash
                             && timestamp < expiry
                             && expiry <= node.clock().getTimeMicros())) {
                 refuseVersion();
-            } else if (!deletesHash && mask.hasPendingExpiry() && timestamp < expiry) {
-                checkFields(expiry);
+            } else if (field != null && !deletesHash && mask.hasPendingExpiry() && timestamp < expiry) {
+                checkFields(field, expiry);
             } else {
                 writeService.accept(write, onReply);
             }
         }
 
-        private void checkFields(long expiry) {
-            findField(key, write.context(), reply -> {
-                if (!(reply instanceof Reply.Page page)) {
-                    forwardFailure(reply);
-                } else if (page.items().isEmpty()) {
+        private void checkFields(Key field, long expiry) {
+            Runnable onFound = () -> {
+                finder.recordPut(field);
+                writeService.accept(write, onReply);
+            };
+            finder.findField(field, write.context(), onFound, reply -> {
+                if (reply instanceof Reply.Page page) {
                     endExpiry(page.context(), expiry);
                 } else {
-                    writeService.accept(write, onReply);
+                    forwardFailure(reply);
                 }
             });
         }

@@ -17,6 +17,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.model.PurgeHold;
+import io.causalkv.simulator.runtime.Counters;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.support.HashCluster;
 import io.causalkv.simulator.support.ScriptedCluster;
@@ -76,6 +77,20 @@ final class EmptiedHashTest {
         hash.cluster.runFor(5 * SECOND);
 
         assertThat(hash.readHash(2, context)).isEmpty();
+    }
+
+    @Test
+    void putsBesideKnownFieldScanNothing() {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "status"), getTime() + 60 * SECOND);
+        context = hash.putFields(1, context, "first");
+        Counters counters = hash.cluster.nodes.getEnvironment().counters();
+        long pageCount = counters.getSum("store.scanned_pages");
+
+        for (int index = 0; index < 5; index++) {
+            context = hash.deleteField(1, hash.putFields(1, context, "job" + index), "job" + index);
+        }
+
+        assertThat(counters.getSum("store.scanned_pages")).isEqualTo(pageCount);
     }
 
     @Test
