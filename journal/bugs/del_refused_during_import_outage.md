@@ -7,3 +7,4 @@
 - **Cost:** 8 bytes in a hold, at feature level 3. The refusal stays in those keyspaces, where the failed replicas may have imported fields that no survivor
   can name; for a restore; below level 3; and for a keyspace that the filter of 64 bits matches by chance. `imports cancel` ends it.
 - **Test:** `ImportInputTest.recordsOnlyTheKeyspacesOfItemsWithASortKey`, `KeyDeletionTest.failsDuringAnImportWhileTwoReplicasMayTakeItsWritesUnseen`.
+- **Fix from level 6:** The [partition tombstone](../partition-mask.md) masks imported fields, so `DEL` waits for no import. `KeyDeletionTest.succeedsDuringAnImportWhileTwoReplicasAreDown` tests that.

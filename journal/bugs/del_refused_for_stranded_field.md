@@ -1,4 +1,4 @@
-# DEL of a hash is refused while the newest write of one of its fields is unreachable (open)
+# DEL of a hash is refused while the newest write of one of its fields is unreachable (fixed from feature level 6)
 
 - **Found by:** the author of [del_refused_for_stranded_key](del_refused_for_stranded_key.md) (a model), from reading, and then shown on node processes.
 - **Symptom:** `DEL` gets `REPLICA_BEHIND` for a writable key, until the holders return or `HDEL` or `HSET` has replaced the field.
@@ -6,3 +6,4 @@
 - **Considered:** Deleting the other fields and returning 1 is a wrong answer: the field comes back with its holders. A fix needs the partition's
   tombstone to mask older fields in every get, scan, backup and purge. That changes the storage rules, and was not attempted.
 - **Test:** `testing/known-bugs/run del_refused_for_stranded_field`, which is expected to fail.
+- **Fix from level 6:** `DEL` writes a partition tombstone, which [masks](../partition-mask.md) the field without naming it.

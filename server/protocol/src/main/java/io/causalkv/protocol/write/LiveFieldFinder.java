@@ -8,6 +8,7 @@ import io.causalkv.core.wire.Request;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -25,8 +26,8 @@ final class LiveFieldFinder {
     private static final int MAX_HINT_COUNT = 2048;
 
     private final BiConsumer<Request, Consumer<Reply>> clientService;
-    private final LinkedHashMap<Key, Key> foundFieldsByPartition = new LinkedHashMap<>();
-    private final LinkedHashMap<Key, Key> putFieldsByPartition = new LinkedHashMap<>();
+    private final SequencedMap<Key, Key> foundFieldsByPartition = new LinkedHashMap<>();
+    private final SequencedMap<Key, Key> putFieldsByPartition = new LinkedHashMap<>();
 
     LiveFieldFinder(BiConsumer<Request, Consumer<Reply>> clientService) {
         this.clientService = clientService;
@@ -98,7 +99,7 @@ final class LiveFieldFinder {
                 });
     }
 
-    private static void putHint(LinkedHashMap<Key, Key> fieldsByPartition, Key field) {
+    private static void putHint(SequencedMap<Key, Key> fieldsByPartition, Key field) {
         fieldsByPartition.putLast(field.toPartition(), field);
         if (fieldsByPartition.size() > MAX_HINT_COUNT) {
             fieldsByPartition.pollFirstEntry();
