@@ -5,5 +5,5 @@
 - **Cause:** `DEL` must write a tombstone for each field that its session depends on. A dot has only a digest of its sort key, so no reachable node can name this one.
 - **Considered:** Deleting the other fields and returning 1 is a wrong answer: the field comes back with its holders. A fix needs the partition's
   tombstone to mask older fields in every get, scan, backup and purge. That changes the storage rules, and was not attempted.
-- **Test:** `testing/known-bugs/run del_refused_for_stranded_field`, which is expected to fail.
+- **Test:** `PartitionTombstoneTest`.
 - **Fix from level 6:** `DEL` writes a partition tombstone, which [masks](../partition-mask.md) the field without naming it.

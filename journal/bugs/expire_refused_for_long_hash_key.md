@@ -4,3 +4,4 @@
 - **Symptom:** `EXPIRE` gets `KEY_TOO_LARGE`, although `HSET` works. `DEL` of such a hash has no partition tombstone, and keeps the limits of level 5.
 - **Cause:** The reserved sort keys have 8 bytes, which count toward the limit of 1,024.
 - **Considered:** Exempting them. Scan pages and feed cursors can end at a reserved key, which clients of 0.4.0 could then not decode. It was not attempted.
+- **Test:** `testing/known-bugs/run expire_refused_for_long_hash_key`, which is expected to fail.
