@@ -7,7 +7,8 @@ const READ_NAMES = new Set(
   TTL PTTL EXPIRETIME PEXPIRETIME FEED PING ECHO TIME INFO SESSION MULTI EXEC`.split(/\s+/),
 );
 
-const MAX_KEY_BYTES = 1024;
+/** It exceeds the 1 KiB of a key together with its longest keyspace and home. */
+const MAX_KEY_BYTES = 2048;
 
 export function mayWrite(commands: Command[]): boolean {
   return commands.some((command) => !READ_NAMES.has(String(command[0]).toUpperCase()));

@@ -41,7 +41,7 @@ export class Router {
     if (/^(AT|REPEATED)$/i.test(tokens.join("."))) {
       return { tokens, reply: new CausalKvError("TOKEN_INVALID", "token is a keyword of SESSION RUN", false) };
     }
-    const callArguments = listArguments(tokens, commands);
+    let callArguments = listArguments(tokens, commands);
     const isWrite = mayWrite(commands);
     const deadline = performance.now() + this.#timeout;
     let mayHaveRun = false;
@@ -57,7 +57,10 @@ export class Router {
       try {
         node = await this.#getNode(deadline);
         if (isWrite && !mayHaveRun) {
-          [callTime, counts] = await this.#prepareWrite(node, listPrepareArguments(tokens, commands), deadline, typeMapping);
+          const preparation = await this.#prepareWrite(node, listPrepareArguments(tokens, commands), deadline, typeMapping);
+          [callTime, counts] = [String(preparation[0]), preparation[1]];
+          // The write and the session depend on what was counted, at whichever node the write succeeds.
+          callArguments = listArguments(preparation[2] ? [String(preparation[2])] : tokens, commands);
           attemptTime = performance.now();
         }
         const call = ["SESSION", "RUN", ...(isWrite ? ["AT", callTime] : []), ...(mayHaveRun ? ["REPEATED"] : []), ...callArguments];
@@ -100,17 +103,16 @@ export class Router {
   }
 
   /**
-   * Returns the time for all attempts of a write, and its counts or null. The time comes from the node, after the call has begun. An
-   * earlier one would lose to acknowledged writes, and shorten a time to live.
+   * Returns the time for all attempts of a write, its counts, and the token of their reads. The last two may be null. The time comes from
+   * the node, after the call has begun. An earlier one would lose to acknowledged writes, and shorten a time to live.
    */
-  async #prepareWrite(node: Node, callArguments: RedisArgument[], deadline: number, typeMapping?: TypeMapping): Promise<[string, unknown]> {
+  async #prepareWrite(node: Node, callArguments: RedisArgument[], deadline: number, typeMapping?: TypeMapping): Promise<unknown[]> {
     try {
-      const [time, counts] = (await this.#sendCall(node, ["SESSION", "PREPARE", ...callArguments], deadline, typeMapping)) as unknown[];
-      return [String(time), counts];
+      return (await this.#sendCall(node, ["SESSION", "PREPARE", ...callArguments], deadline, typeMapping)) as unknown[];
     } catch (error) {
       // A node of release 0.4.0 answers SESSION TIME only ten times a second.
       if (convertError(error).detail.startsWith("unknown subcommand")) {
-        return [String(node.estimateTimeMicros()), null];
+        return [node.estimateTimeMicros(), null, null];
       }
       throw error;
     }

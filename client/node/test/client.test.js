@@ -138,11 +138,26 @@ test("a repeated write returns the count from before its first attempt", async (
     await session.redis
       .multi()
       .hDel(key, "hold")
-      .hSet(key, { a: 1, b: "x".repeat(2000) })
+      .hSet(key, { a: 1, b: "x".repeat(3000) })
       .exec(),
     [1, 2],
   );
   await proxy.holdResult;
+});
+
+test("a write carries the token of its count, and counts the longest key", async (context) => {
+  const { proxy } = await createFixture(context);
+  const key = `tests@site1/${randomUUID().padEnd(1024, "x")}`;
+  const client = createClient(context, { urls: [proxy.url] });
+  const session = client.openSession();
+  await session.redis.set(key, "1");
+  assert.equal(await session.redis.del(key), 1);
+  const requests = [];
+  proxy.convertRequest = async (data) => requests.push(String(data)) && data;
+
+  await client.openSession().redis.del(key);
+
+  assert.ok(!requests.find((request) => request.includes("RUN")).includes("$0\r\n"));
 });
 
 test("a write has no time from before its call", async (context) => {

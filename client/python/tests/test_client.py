@@ -142,13 +142,28 @@ class ClientTest(unittest.TestCase):
         self.direct.hset(self.key, mapping={"hold": 1, "other": 1})
         self.direct.set(f"{self.key}-hold", 1)
         self.session.import_token(self.direct.export_token())
-        transaction = self.session.begin_transaction().hdel(self.key, "hold").hset(self.key, mapping={"a": 1, "b": "x" * 2000})
+        transaction = self.session.begin_transaction().hdel(self.key, "hold").hset(self.key, mapping={"a": 1, "b": "x" * 3000})
         for run_write, expected in [(lambda: self.session.delete(f"{self.key}-hold"), 1), (transaction.commit, [1, 2])]:
             proxy = self.proxy
             proxy.held_command, proxy.is_silent, proxy.on_hold = None, False, proxy.deliver_held_command
             self.wait_for_proxy()
 
             self.assertEqual(run_write(), expected)
+
+    def test_write_carries_token_of_its_count(self):
+        self.direct.set(self.key, 1)
+        requests = []
+        self.proxy.convert_request = lambda data: requests.append(data) or data
+
+        self.open_proxy_session().delete(self.key)
+
+        self.assertNotIn(b"$0\r\n", next(request for request in requests if b"RUN" in request))
+
+    def test_counts_longest_key(self):
+        key = f"tests@site1/{uuid.uuid4().hex * 32}"
+        self.session.set(key, 1)
+
+        self.assertEqual(self.session.delete(key), 1)
 
     def test_write_has_no_time_from_before_its_call(self):
         self.proxy.convert_reply = lambda data: time.sleep(0.1) or data

@@ -10,7 +10,8 @@ _READ_NAMES = frozenset(
     TTL PTTL EXPIRETIME PEXPIRETIME FEED PING ECHO TIME INFO SESSION MULTI EXEC""".split()
 )
 
-_MAX_KEY_BYTES = 1024
+_MAX_KEY_BYTES = 2048
+"""It exceeds the 1 KiB of a key together with its longest keyspace and home."""
 
 
 def may_write(commands: Sequence[Command]) -> bool:

@@ -79,20 +79,20 @@ class Node:
                 self.pool.disconnect(inuse_connections=False)
                 raise CausalKvError("UNREACHABLE", str(error), True, is_indeterminate=True) from error
 
-    def prepare_write(self, arguments: Sequence[Any], check_late_reply: Callable[[], None]) -> tuple[Any, Any]:
-        """Returns the time for all attempts of a write, and its counts or None. A probe must have succeeded.
+    def prepare_write(self, arguments: Sequence[Any], check_late_reply: Callable[[], None]) -> Sequence[Any]:
+        """Returns the time for all attempts of a write, its counts, and the token of their reads. The last two may be None.
 
         The node takes the time after the call has begun. An earlier one would lose to acknowledged writes, and shorten a time to live.
         """
         try:
-            call_time, counts = self.send_command(["SESSION", "PREPARE", *arguments], check_late_reply)
+            reply: Sequence[Any] = self.send_command(["SESSION", "PREPARE", *arguments], check_late_reply)
         except CausalKvError as error:
             if not error.detail.startswith("unknown subcommand"):
                 raise
             # A node of release 0.4.0 answers SESSION TIME only ten times a second, so it gets a lower bound from the last probe.
             answer_time, time_micros = self._sample
-            return time_micros + int((time.monotonic() - answer_time) * _MIN_MICROS_PER_SECOND), None
-        return call_time, counts
+            return time_micros + int((time.monotonic() - answer_time) * _MIN_MICROS_PER_SECOND), None, None
+        return reply
 
     def close(self) -> None:
         # redis-py cannot close a connection that another thread uses.

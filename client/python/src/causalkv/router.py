@@ -54,7 +54,9 @@ class Router:
                 node = self._get_node(deadline)
                 check_late_reply = functools.partial(self._check_late_reply, node, deadline)
                 if is_write and not may_have_run:
-                    call_time, counts = node.prepare_write(list_prepare_arguments(tokens, commands), check_late_reply)
+                    call_time, counts, read_token = node.prepare_write(list_prepare_arguments(tokens, commands), check_late_reply)
+                    # The write and the session depend on what was counted, at whichever node the write succeeds.
+                    arguments = list_arguments(tokens if read_token is None else [read_token.decode()], commands)
                     attempt_time = time.monotonic()
                 options = ["AT", call_time, *(["REPEATED"] if may_have_run else [])] if is_write else []
                 is_write_sent = is_write

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One {@value #SYNTAX}. The reply is the new token and an array of the commands' replies, which ends with the first error.
  *
- * <p>{@code SESSION PREPARE} has the same arguments from the token on, and writes nothing. Its reply is a time for {@code AT}, and the
- * counts that the call would return, or null.
+ * <p>{@code SESSION PREPARE} has the same arguments from the token on, and writes nothing. Its reply is a time for {@code AT}, the
+ * counts that the call would return, and a token that covers their reads. The last two may be null.
  */
 final class SessionRun {
     private static final String SYNTAX =
@@ -138,7 +138,7 @@ final class SessionRun {
         CallTime time = callTime;
         // An EXEC would end the connection's WATCH, under which it is a transaction anyway.
         if (isDryRun() && (!Repetitions.hasCount(calls) || client.findWatch() != null)) {
-            finishDryRun(run);
+            finishDryRun(run, session);
         } else if (time == null
                 || time.isDryRun()
                 || time.isInRange(run.getEngine().getClusterTimeMicros())) {
@@ -158,7 +158,9 @@ final class SessionRun {
             return;
         }
         advancing = true;
-        slot.declarePairReply();
+        if (!isDryRun()) {
+            slot.declarePairReply();
+        }
         while (replies.size() == startedCount && startedCount < calls.size() && !hasFailed()) {
             Call call = calls.get(startedCount++);
             CallTime time = callTime == null ? null : callTime.advanceTime(startedCount - 1);
@@ -183,9 +185,7 @@ final class SessionRun {
             });
         }
         advancing = false;
-        if (replies.size() == startedCount && isDryRun()) {
-            finishDryRun(run);
-        } else if (replies.size() == startedCount) {
+        if (replies.size() == startedCount) {
             // The token is the only record of the commands that have run, so it is returned even if it stays too long.
             run.getEngine()
                     .compactSession(
@@ -195,17 +195,22 @@ final class SessionRun {
     }
 
     private void finishRun(Execution run, SessionState finalState) {
+        if (isDryRun()) {
+            finishDryRun(run, finalState);
+            return;
+        }
         RespValue token = client.getServer().encodeToken(principal, finalState);
         run.finishWith(RespValue.ofArray(List.of(token, RespValue.ofArray(replies))));
     }
 
     /** The time is taken last, so that the write replaces every version that was counted. */
-    private void finishDryRun(Execution run) {
+    private void finishDryRun(Execution run, SessionState finalState) {
         boolean hasCounts = !replies.isEmpty() && !hasFailed();
         RespValue counts = hasCounts ? replies.getLast() : new RespValue.Bulk(null);
+        RespValue token = hasCounts ? client.getServer().encodeToken(principal, finalState) : counts;
         // A node of release 0.4.0 could not parse the offset of a repetition.
         boolean hasLevel6 = FeatureLevels.hasLevel6(run.getServer().getMap());
-        long minTimeMicros = Math.max(run.getEngine().getClusterTimeMicros(), session.getMaxTimestamp() + 1);
+        long minTimeMicros = Math.max(run.getEngine().getClusterTimeMicros(), finalState.getMaxTimestamp() + 1);
         run.queryProtocol(
                 protocol -> {
                     ClusterClock clock = protocol.getClock();
@@ -220,7 +225,7 @@ final class SessionRun {
                 time -> run.finishWith(
                         time.isPresent()
                                 ? RespValue.ofArray(
-                                        List.of(RespValue.ofText(time.get().formatTime()), counts))
+                                        List.of(RespValue.ofText(time.get().formatTime()), counts, token))
                                 : RespErrors.createError(
                                         ErrorCode.ISOLATED, "the node does not know the cluster time yet")));
     }

@@ -2,6 +2,7 @@ package io.causalkv.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.client.token.TokenCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,7 +147,7 @@ class CallTimeTest {
     void countsARepeatedWriteOnlyIfItsFirstAttemptIsAbsent(String setup, String write, String expected)
             throws IOException {
         String token = getToken(runCall(client, "", "", setup));
-        assertThat(prepareCall(token, write)).endsWith(", " + expected + "]");
+        assertThat(prepareCall(token, write)).contains(", " + expected + ", ");
         String options = "AT " + readTime() + " REPEATED";
 
         assertThat(getReplies(runCall(client, options, token, write))).endsWith(expected);
@@ -170,13 +171,26 @@ class CallTimeTest {
     }
 
     @Test
+    void returnsATokenThatCoversTheReadsOfADryRun() throws Exception {
+        long timeMicros = readTime();
+        runCall(client, "AT " + timeMicros, "", "SET timed/claimed 1");
+        TestClusters.waitUntil(() -> prepareCall("", "DEL timed/claimed").contains(", :1, "));
+
+        String reply = prepareCall("", "DEL timed/claimed");
+
+        String token = reply.substring(reply.lastIndexOf(' ') + 1, reply.length() - 1);
+        assertThat(TokenCodec.inspectText(token).context().getMaxPosition())
+                .isGreaterThanOrEqualTo(reply.contains(", :1, ") ? timeMicros : 0);
+    }
+
+    @Test
     void writesNothingInADryRun() throws IOException {
         String token = getToken(runCall(client, "", "", "HSET timed/dry a 1"));
 
         for (String write : List.of("INCR timed/dry", "SET timed/dry 1", "MULTI;DEL timed/dry;INCR timed/dry;EXEC")) {
-            assertThat(prepareCall(token, write)).matches("\\[\\d+:-?\\d+, nil]");
+            assertThat(prepareCall(token, write)).matches("\\[\\d+:-?\\d+, nil, nil]");
         }
-        assertThat(prepareCall(token, "DEL timed/dry")).endsWith(", :1]");
+        assertThat(prepareCall(token, "DEL timed/dry")).contains(", :1, ");
 
         assertThat(getReplies(runCall(client, "", token, "MULTI;GET timed/dry;HGET timed/dry a;EXEC")))
                 .endsWith("[nil, 1]");

@@ -209,7 +209,8 @@ final class ComparedSession implements AutoCloseable {
     private void runWithTime(List<List<String>> commands, String expectedReply) throws IOException {
         String preparation = sendCall(List.of("PREPARE", token), commands);
         String preparedTime = RawClient.getFirstElement(preparation);
-        assertThat(preparation).isIn("[" + preparedTime + ", nil]", "[" + preparedTime + ", " + expectedReply + "]");
+        assertThat(preparation.substring(0, preparation.lastIndexOf(", ")))
+                .isIn("[" + preparedTime + ", nil", "[" + preparedTime + ", " + expectedReply);
         // Without the wall offset, the node decides whether a repetition's count is known.
         boolean keepsOffset = random.nextBoolean() || commands.stream().anyMatch(words -> words.contains("EXAT"));
         var call = new TimedCall(
