@@ -81,6 +81,7 @@ final class BackupDriver {
     private long lastRoundBytes = Long.MAX_VALUE;
     private boolean hasUnsavedProgress;
     private @Nullable String viewProblem;
+    private @Nullable String lastProblem;
 
     BackupDriver(ClusterTasks cluster, ChainHold hold, Destination destination, BackupOptions options) {
         this.cluster = cluster;
@@ -250,14 +251,18 @@ final class BackupDriver {
     }
 
     private void checkProgress(BackupRun run) throws IOException {
-        String problem = viewProblem != null ? viewProblem : run.getProblem();
-        if (problem == null || run.hasRunningTasks()) {
+        if (run.hasRunningTasks()) {
             return;
         }
-        deadline.recordFailure(System.nanoTime());
+        String problem = viewProblem != null ? viewProblem : run.getProblem();
+        if (problem != null) {
+            lastProblem = problem;
+            deadline.recordFailure(System.nanoTime());
+        }
+        // No task starts after the deadline, even if the problem has ended.
         if (deadline.hasPassed(System.nanoTime())) {
             throw new IOException("the backup has made no progress for "
-                    + options.retryTimeout().toSeconds() + " s: " + problem);
+                    + options.retryTimeout().toSeconds() + " s: " + lastProblem);
         }
     }
 }

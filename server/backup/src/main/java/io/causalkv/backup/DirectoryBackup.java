@@ -73,7 +73,7 @@ public final class DirectoryBackup {
         }
     }
 
-    private record Spool(DirectoryStore store) implements BackupDriver.Destination {
+    record Spool(DirectoryStore store) implements BackupDriver.Destination {
         @Override
         public TaskSpec.@Nullable Target getTarget() {
             return null;
