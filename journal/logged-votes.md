@@ -31,8 +31,8 @@ A decision of level 5 counts as validated.
 
 Two members can lose their registers in turn without a reported loss: the first has its rows again but still waits for the third member's answer to its copy, and then the second is rolled back.
 If the third has missed the last ballots, all then copy its outdated register, and publish a decision that a later leader had dropped. That transaction appears as applied, although a later one has not seen it.
-The simulator found this once (`TRANSACTIONS` seed 40082, with an old disk at both members within 4 s). By reasoning, a withdrawn decision could return in the same way at level 5.
-No fix was tried. One would be to count a member as rebuilt, for the detection of losses, only once it has copied the register.
+The simulator found this once (`TRANSACTIONS` seed 40082, with an old disk at both members within 4 s). Level 5 has the same bug.
+It is open: [its entry](bugs/old_disks_republish_dropped_decision.md) has the test and an attempt at a fix.
 
 ## Evidence
 
