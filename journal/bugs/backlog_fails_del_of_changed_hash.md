@@ -8,4 +8,4 @@
 - **Considered:** Dating the `DEL` at the last reply anyway would return 1 for a field that survives. Sending the reply's first byte early leaves no way to report a failed write.
 - **Fix:** [The contact time](../redis-contact-time.md) replaced the detection of pauses. The rest of this entry describes commit 448517e1.
   A pipeline that exceeds the node's buffers is refused again, since [its client may have half-closed](abandoned_pipeline_overwrites_later_write.md).
-- **Test:** `DistantHashTest.deletesAHashThatAnotherClientWritesBehindABacklog`.
+- **Tests:** `DistantHashTest.deletesAHashThatAnotherClientWritesBehindABacklog` (4 MB), and `appliesOrRefusesEachWriteOfAPipelineThatExceedsTheBuffers` (40 MB) for the refusal.

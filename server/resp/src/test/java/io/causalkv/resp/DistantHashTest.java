@@ -6,6 +6,7 @@ import io.causalkv.cluster.LocalCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -87,13 +88,7 @@ class DistantHashTest {
             String key = TestClusters.findKeyWithoutReplicaAt(cluster.getMap(), "d");
             setField(client, key, "field", "initial");
             client.runLine("SESSION RESET");
-            var writes = new FutureTask<>(() -> {
-                while (!finished) {
-                    writer.runLine("SESSION RUN  4 HSET " + key + " field other");
-                }
-                return true;
-            });
-            Thread.startVirtualThread(writes);
+            FutureTask<Boolean> writes = startConcurrentWrites(writer, key);
 
             var _ = client.sendInBackground("DEL %1$s\r\nHSET %1$s field %2$s\r\n"
                     .formatted(key, "x".repeat(1000))
@@ -103,6 +98,43 @@ class DistantHashTest {
                 for (int index = 0; index < 10; index++) {
                     // The other client may set the field between a DEL and its HSET.
                     assertThat(client.readReply()).as("reply %d", index).matches(index % 2 == 0 ? ":1" : ":[01]");
+                }
+            } finally {
+                finished = true;
+            }
+            writes.get();
+        }
+    }
+
+    /** The pipeline of 40 MB exceeds what the node reads ahead. Only it writes the field {@code marker}, which shows each effect. */
+    @Test
+    void appliesOrRefusesEachWriteOfAPipelineThatExceedsTheBuffers() throws Exception {
+        try (var cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(SLOW_TOPOLOGY));
+                var writer = new RawClient(TestClusters.getPort(cluster, "a"));
+                var client = new RawClient(TestClusters.getPort(cluster, "d"))) {
+            String key = TestClusters.findKeyWithoutReplicaAt(cluster.getMap(), "d");
+            setField(client, key, "field", "initial");
+            setField(client, key, "marker", "initial");
+            client.runLine("SESSION RESET");
+            TestClusters.waitUntil(
+                    () -> client.runCommand("HGET", key, "marker").equals("initial"));
+            FutureTask<Boolean> writes = startConcurrentWrites(writer, key);
+
+            String value = "x".repeat(1000);
+            var _ = client.sendInBackground(IntStream.range(0, 40_000)
+                    .mapToObj(index ->
+                            "HSET %1$s field %2$s marker %3$s\r\nHGET %1$s marker\r\nDEL %1$s\r\nHGET %1$s marker\r\n"
+                                    .formatted(key, value, index))
+                    .collect(Collectors.joining()));
+
+            try {
+                String marker = "initial";
+                for (int index = 0; index < 5; index++) {
+                    // Each count allows for the other client's field. HSET is first, so that a refused DEL has a marker
+                    // to keep.
+                    marker = checkWriteResult(
+                            client, marker.equals("nil") ? ":[12]" : ":[01]", marker, Integer.toString(index));
+                    marker = checkWriteResult(client, marker.equals("nil") ? ":[01]" : ":1", marker, "nil");
                 }
             } finally {
                 finished = true;
@@ -127,6 +159,28 @@ class DistantHashTest {
                         .isNotEqualTo(List.of(":1", "nil"));
             }
         }
+    }
+
+    private FutureTask<Boolean> startConcurrentWrites(RawClient writer, String key) {
+        var writes = new FutureTask<>(() -> {
+            while (!finished) {
+                writer.runLine("SESSION RUN  4 HSET " + key + " field other");
+            }
+            return true;
+        });
+        Thread.startVirtualThread(writes);
+        return writes;
+    }
+
+    /** Reads the replies of a write and of the HGET after it. Returns {@code oldMarker} if the write is refused, else {@code newMarker}. */
+    private static String checkWriteResult(RawClient client, String countPattern, String oldMarker, String newMarker)
+            throws Exception {
+        String reply = client.readReply();
+        boolean isRefused = reply.startsWith("-");
+        assertThat(reply).matches(isRefused ? "-TIMEOUT \\(retryable\\) not written, .*" : countPattern);
+        String expectedMarker = isRefused ? oldMarker : newMarker;
+        assertThat(client.readReply()).as("marker after the reply %s", reply).isEqualTo(expectedMarker);
+        return expectedMarker;
     }
 
     private static void setField(RawClient client, String key, String field, String value) throws Exception {
