@@ -9,4 +9,4 @@
   tell a partition from two failed sites.
 - **Cost:** During an import, a key with two unreachable replicas cannot be deleted with `DEL`, although it is writable.
   `HDEL` works. See also [del_misses_unknown_import](del_misses_unknown_import.md).
-- **Test:** `KeyDeletionTest.failsDuringAnImportWhileTwoReplicasMayTakeItsWritesUnseen`.
+- **Test:** `KeyDeletionTest.needsLevel6DuringAnImportWhileTwoReplicasAreDown`.
