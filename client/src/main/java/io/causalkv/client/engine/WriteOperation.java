@@ -255,6 +255,9 @@ final class WriteOperation extends Operation {
             dispatcher.arrivalMargin.recordRefusal(
                     Math.max(marginMicros, nowMicros - sentMicros - transitMicros), nowMicros);
         }
+        if (isConflictAtFixedTime(code)) {
+            stopRetries();
+        }
         CompactOperation.compactIfRefused(this, session, code);
     }
 
@@ -275,7 +278,13 @@ final class WriteOperation extends Operation {
         if (indeterminateVersion != null) {
             session.raiseVersionFloor(indeterminateVersion.timestamp());
         }
-        callback.handleFailure(new Failure(code, message, indeterminateVersion));
+        callback.handleFailure(new Failure(
+                isConflictAtFixedTime(code) ? ErrorCode.VERSION_EXPIRED : code, message, indeterminateVersion));
+    }
+
+    /** Every attempt would have the same version. Only the caller can take a new time, as it does after {@code VERSION_EXPIRED}. */
+    private boolean isConflictAtFixedTime(ErrorCode code) {
+        return code == ErrorCode.WRITE_CONFLICT && session.getVersionTimeMapper() instanceof FixedWriteTime;
     }
 
     private boolean isIndeterminate() {

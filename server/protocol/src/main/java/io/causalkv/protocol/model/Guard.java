@@ -40,7 +40,7 @@ public record Guard(Key firstKey, long seed, List<Item> items) {
             Key key = write.key();
             return new Item(
                     SortKeyDigest.computeDigest(key, seed),
-                    PartitionHeader.isFieldKey(key) || PartitionHeader.isHeaderKey(key),
+                    Guard.isMaskable(key),
                     new Version(base.timestamp(), base.id()),
                     new Version(write.version().timestamp(), write.version().id()));
         }
@@ -74,12 +74,33 @@ public record Guard(Key firstKey, long seed, List<Item> items) {
                     outcomes |= item.isMaskable ? item.compareWrite(version) : 0;
                 }
             } else {
-                var probe = new Item(SortKeyDigest.computeDigest(write.key(), seed), false, version, version);
-                int index = Collections.binarySearch(items, probe, DIGEST_ORDER);
-                outcomes |= index < 0 ? 0 : items.get(index).compareWrite(version);
+                outcomes |= compareWrite(write.key(), version);
             }
         }
         return outcomes == CONFLICTS;
+    }
+
+    private int compareWrite(Key key, Version version) {
+        Item item = findItem(key);
+        if (item != null) {
+            return item.compareWrite(version);
+        }
+        // A raised partition tombstone would also delete the fields that the decision has not seen.
+        Item tombstone = isMaskable(key) && PartitionHeader.fitsPartition(key)
+                ? findItem(PartitionHeader.createTombstoneKey(key))
+                : null;
+        return tombstone != null && tombstone.compareWrite(version) == CONFLICTS ? CONFLICTS : 0;
+    }
+
+    private @Nullable Item findItem(Key key) {
+        Version unused = items.getFirst().result;
+        var probe = new Item(SortKeyDigest.computeDigest(key, seed), false, unused, unused);
+        int index = Collections.binarySearch(items, probe, DIGEST_ORDER);
+        return index < 0 ? null : items.get(index);
+    }
+
+    private static boolean isMaskable(Key key) {
+        return PartitionHeader.isFieldKey(key) || PartitionHeader.isHeaderKey(key);
     }
 
     /** Returns the highest timestamp that a conflicting write can have. */

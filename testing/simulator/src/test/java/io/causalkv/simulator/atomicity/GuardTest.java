@@ -257,6 +257,17 @@ class GuardTest {
     }
 
     @Test
+    void refusesAPutOfANewFieldBelowARaisedPartitionTombstone() {
+        Request.Write newField = cluster.createWrite(CURRENCY, "unseen");
+        cluster.runFor(10 * MILLISECOND);
+        runAfterFailure(cluster.createWrite(PRICE, "failed"), new Step.DeletePartition(KEY));
+
+        assertRefusalEverywhere(newField);
+        cluster.sendWrite(2, cluster.createWrite(CURRENCY, "later"));
+        cluster.assertValueEverywhere(CURRENCY, "later");
+    }
+
+    @Test
     void finishesBesideContinuousPutsAndBatches() {
         cluster.scheduleRepeating(70 * MILLISECOND, () -> cluster.startRequest(2, createBatch("batch")));
         cluster.scheduleRepeating(30 * MILLISECOND, () -> cluster.startRequest(0, cluster.createWrite(PRICE, "put")));
@@ -296,9 +307,13 @@ class GuardTest {
     }
 
     private void runAfterFailure(Request.Write failedWrite) {
+        runAfterFailure(failedWrite, new Step.Put(PRICE, encodeText("transaction")));
+    }
+
+    private void runAfterFailure(Request.Write failedWrite, Step step) {
         var request = new Request.Transact(
                 0,
-                Transaction.of(new Step.Put(PRICE, encodeText("transaction"))),
+                Transaction.of(step),
                 Context.EMPTY,
                 0,
                 new AttemptBounds(failedWrite.version().timestamp(), 0, 0));

@@ -17,8 +17,11 @@ import io.causalkv.client.model.Mutation;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.wire.AttemptBounds;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
@@ -90,6 +93,25 @@ class FixedWriteTimeTest {
                         Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.VERSION_EXPIRED));
 
         cluster.assertValueEverywhere(KEY, null);
+    }
+
+    @Test
+    void asksForANewTimeAtItsFirstConflict() {
+        long timeMicros = cluster.nodes.getClusterTimeMicros();
+        cluster.runFor(10 * MILLISECOND);
+        var bounds = new AttemptBounds(cluster.nodes.getClusterTimeMicros(), 0, 0);
+        var transaction = Transaction.of(new Step.Put(KEY, encodeText("transaction")));
+        cluster.sendRequest(0, new Request.Transact(0, transaction, Context.EMPTY, 0, bounds));
+        var put = new Mutation(KEY, encodeText("put"));
+
+        assertThat(sendWrite(2, timeMicros, put)).isInstanceOfSatisfying(Failure.class, failure -> {
+            assertThat(failure.code()).isEqualTo(ErrorCode.VERSION_EXPIRED);
+            assertThat(failure.indeterminateVersion()).isNull();
+        });
+        assertThat(cluster.nodes.getClusterTimeMicros() - timeMicros).isLessThan(2 * SECOND);
+
+        assertThat(sendWrite(2, cluster.nodes.getClusterTimeMicros(), put)).isInstanceOf(Version.class);
+        cluster.assertValueEverywhere(KEY, "put");
     }
 
     /** Returns the version or the failure. */
