@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.ScriptedCluster;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -176,11 +179,32 @@ class AggregatorTest {
             cluster.injectFault(NodeAction.PAUSE, 700 * MILLISECOND, nodeId);
             assertThat(countProbes(2 * SECOND)).isZero();
         }
-        cluster.injectFault(NodeAction.KILL, 6 * SECOND, aggregatorId);
-        assertThat(countProbes(6 * SECOND)).isZero();
-        // The restarted node opens on-demand routes to its registrars.
-        cluster.runFor(4 * ProtocolConfig.DEFAULT.failureTimeoutMicros());
+        cluster.injectFault(NodeAction.KILL, 2 * SECOND, aggregatorId);
+        assertThat(countProbesExceptToRegistrars(6 * SECOND + 4 * ProtocolConfig.DEFAULT.failureTimeoutMicros()))
+                .isZero();
         assertThat(countProbes(4 * SECOND)).isZero();
+    }
+
+    /** A restarted node opens on-demand routes to the nodes with which it registers its copy. */
+    private long countProbesExceptToRegistrars(long durationMicros) {
+        var probedPairs = new ArrayList<Set<Integer>>();
+        var registrationPairs = new HashSet<Set<Integer>>();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                if (message instanceof PeerMessage.RouteProbe) {
+                    probedPairs.add(Set.of(senderId, receiverId));
+                } else if (message instanceof PeerMessage.SiteSession session
+                        && session.body() instanceof SiteSessionMessage.CopyRequest) {
+                    registrationPairs.add(Set.of(senderId, receiverId));
+                }
+                return message;
+            }
+        });
+        cluster.runFor(durationMicros);
+        return probedPairs.stream()
+                .filter(pair -> !registrationPairs.contains(pair))
+                .count();
     }
 
     private void dropDirectedLink(long durationMicros, int senderId, int receiverId) {
