@@ -1,4 +1,4 @@
-"""A session's failed put replaces its later compare-and-set, if the session passed through a token after another write. No fault is injected.
+"""A token drops the version floor, so a failed put replaces the later transaction of its session. No fault is injected.
 
 With --control the session is not exported and imported between that write and the compare-and-set.
 """
