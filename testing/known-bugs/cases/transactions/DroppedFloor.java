@@ -14,8 +14,11 @@ public class DroppedFloor {
     static CausalKvClient connectClient(String site, long timeoutMillis) {
         for (int attempt = 1; ; attempt++) {
             try {
-                return CausalKvClient.createBuilder().setSeeds(System.getProperty("seeds").split(",")).setSite(site)
-                        .setTimeout(Duration.ofMillis(timeoutMillis)).connect();
+                return CausalKvClient.createBuilder()
+                        .setSeeds(System.getProperty("seeds").split(","))
+                        .setSite(site)
+                        .setTimeout(Duration.ofMillis(timeoutMillis))
+                        .connect();
             } catch (CausalKvException failure) {
                 if (attempt == 100) {
                     throw failure;
@@ -40,14 +43,19 @@ public class DroppedFloor {
         for (int trial = 0; trial < TRIAL_COUNT; trial++) {
             nearClient.openSession().putText(createKey(trial), "open");
             nearClient.openSession().getLatest(createKey(trial));
-            distantClient.openSession().getValueAsync(createKey(trial)).exceptionally(failure -> null).join();
+            distantClient
+                    .openSession()
+                    .getValueAsync(createKey(trial))
+                    .exceptionally(failure -> null)
+                    .join();
         }
         var paidKeys = new ArrayList<Key>();
         for (int trial = 0; trial < TRIAL_COUNT; trial++) {
             Key key = createKey(trial);
             Session session = distantClient.openSession();
             boolean isIndeterminate = session.putValueAsync(key, "cancelled".getBytes(UTF_8))
-                    .handle((version, failure) -> failure instanceof CausalKvException cause && cause.isIndeterminate()).join();
+                    .handle((version, failure) -> failure instanceof CausalKvException cause && cause.isIndeterminate())
+                    .join();
             session = transferSession(session, nearClient);
             session.putText(Key.of("listings", "s3", "unrelated" + trial, ""), "value");
             if (!Boolean.getBoolean("control")) {
@@ -61,8 +69,10 @@ public class DroppedFloor {
         Thread.sleep(3000);
 
         var counts = new TreeMap<String, Integer>();
-        paidKeys.forEach(key -> counts.merge(nearClient.openSession().getLatest(key).getText(), 1, Integer::sum));
-        System.out.println(paidKeys.size() + " sessions wrote 'paid' after an indeterminate put; their keys by final value: " + counts);
+        paidKeys.forEach(
+                key -> counts.merge(nearClient.openSession().getLatest(key).getText(), 1, Integer::sum));
+        System.out.println(paidKeys.size()
+                + " sessions wrote 'paid' after an indeterminate put; their keys by final value: " + counts);
         System.exit(counts.containsKey("cancelled") ? 10 : 0);
     }
 }

@@ -64,7 +64,9 @@ public record Guard(Key firstKey, long seed, List<Item> items) {
     /** Returns whether the plain write of {@code writes}, which have one version and one partition, conflicts. */
     public boolean conflictsWith(List<WriteItem> writes) {
         Version version = writes.getFirst().version();
-        if (!writes.getFirst().key().isInSamePartition(firstKey)) {
+        // A busy partition has thousands of guards, and a write is above nearly all of them.
+        if (version.timestamp() > computeMaxTimestamp()
+                || !writes.getFirst().key().isInSamePartition(firstKey)) {
             return false;
         }
         int outcomes = 0;
@@ -105,7 +107,11 @@ public record Guard(Key firstKey, long seed, List<Item> items) {
 
     /** Returns the highest timestamp that a conflicting write can have. */
     public long computeMaxTimestamp() {
-        return items.stream().mapToLong(item -> item.result.timestamp()).max().orElseThrow();
+        long maxTimestamp = 0;
+        for (Item item : items) {
+            maxTimestamp = Math.max(maxTimestamp, item.result.timestamp());
+        }
+        return maxTimestamp;
     }
 
     public long getPartition() {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
 import io.causalkv.protocol.model.ClosedGuards;
 import io.causalkv.protocol.model.Guard;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +47,25 @@ class GuardRetentionTest {
                 .isEqualTo(LongStream.rangeClosed(guards.floor() + 1, guardCount)
                         .boxed()
                         .toList());
+    }
+
+    @Test
+    void comparesNoKeyOfAWriteAboveARetainedGuard() {
+        var item = new WriteItem(KEY, new Version(2_000_000, 0), null, Versioned.NO_EXPIRY);
+        List<WriteItem> writes = new AbstractList<>() {
+            @Override
+            public WriteItem get(int index) {
+                assertThat(index).isZero();
+                return item;
+            }
+
+            @Override
+            public int size() {
+                return 1000;
+            }
+        };
+
+        assertThat(createGuard(1_000_000).conflictsWith(writes)).isFalse();
     }
 
     private static Guard createGuard(long maxTimestamp) {
