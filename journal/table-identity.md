@@ -41,4 +41,7 @@ Without a tail, two consecutive blocks must imply the same base. The table's id 
 | reopen the store at `topology upgrade` | Rejected: it ends all cursors and snapshots |
 | **RocksDB's `SetOptions`, and a marker file for the next start** | Chosen. The Java builder has no key for it, so the options object is created by reflection |
 
+RocksDB draws a table's base from a generator that it seeds with the address of the writing thread. A node's threads live as long as its process, and two processes drew different bases in one trial.
+Without address space randomization, a restarted node may repeat the bases of its previous run.
+
 Tables from before level 6 are not rewritten, which would read and write every store once.
