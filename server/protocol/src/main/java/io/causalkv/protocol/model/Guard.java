@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param items in the order of their digests
  */
 public record Guard(Key firstKey, long seed, List<Item> items) {
+    /** The id of a raised version, which exceeds those of all plain writes with its timestamp. */
+    public static final long RAISED_ID = Long.MAX_VALUE;
+
     private static final int OVERHEAD_BYTES = 128;
     private static final int ITEM_BYTES = 48;
     private static final int LOSES = 1;
@@ -84,14 +87,16 @@ public record Guard(Key firstKey, long seed, List<Item> items) {
 
     private int compareWrite(Key key, Version version) {
         Item item = findItem(key);
-        if (item != null) {
-            return item.compareWrite(version);
+        int outcome = item == null ? 0 : item.compareWrite(version);
+        if (item != null && item.base.id() != RAISED_ID) {
+            return outcome;
         }
-        // A raised partition tombstone would also delete the fields that the decision has not seen.
+        // A raised partition tombstone would also delete the fields that the decision has not seen. A later
+        // transaction of the cycle takes it as the base of such a field.
         Item tombstone = isMaskable(key) && PartitionHeader.fitsPartition(key)
                 ? findItem(PartitionHeader.createTombstoneKey(key))
                 : null;
-        return tombstone != null && tombstone.compareWrite(version) == CONFLICTS ? CONFLICTS : 0;
+        return tombstone != null && tombstone.compareWrite(version) == CONFLICTS ? CONFLICTS : outcome;
     }
 
     private @Nullable Item findItem(Key key) {

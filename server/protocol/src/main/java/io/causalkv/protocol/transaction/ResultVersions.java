@@ -39,7 +39,7 @@ final class ResultVersions {
      */
     static Version raiseVersion(Version version, long floorMicros) {
         return floorMicros > 0 && version.timestamp() <= floorMicros
-                ? new Version(floorMicros, Long.MAX_VALUE, version.revision())
+                ? new Version(floorMicros, Guard.RAISED_ID, version.revision())
                 : version;
     }
 

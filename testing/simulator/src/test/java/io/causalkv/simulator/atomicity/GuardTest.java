@@ -268,6 +268,34 @@ class GuardTest {
     }
 
     @Test
+    void refusesAPutBelowAFieldThatFollowsARaisedTombstoneInItsCycle() {
+        Request.Write newField = cluster.createWrite(CURRENCY, "100");
+        cluster.runFor(10 * MILLISECOND);
+        var bounds = new AttemptBounds(cluster.nodes.getClusterTimeMicros(), 0, 0);
+        var deletion = Transaction.of(new Step.ReadPartition(KEY, true), new Step.DeletePartition(KEY));
+        // The next two transactions wait for this one, and so share a cycle.
+        cluster.startTransaction(0, Transaction.of(new Step.Put(PRICE, encodeText("first"))));
+        cluster.runFor(MILLISECOND);
+        cluster.startRequest(0, new Request.Transact(0, deletion, Context.EMPTY, 0, bounds));
+        cluster.runFor(MILLISECOND);
+        cluster.startTransaction(0, Transaction.of(new Step.Add(CURRENCY, 1, Long.MIN_VALUE)));
+        cluster.runFor(SECOND);
+
+        assertRefusalEverywhere(newField);
+        cluster.assertValueEverywhere(CURRENCY, "1");
+    }
+
+    /** The guard does not order the batch's new field with the partition tombstone. */
+    @Test
+    void isExpectedToFailToKeepABatchWholeBesideATransactionThatDeletesItsPartition() {
+        cluster.runTransaction(0, Transaction.of(new Step.DeletePartition(KEY)));
+        cluster.sendWrite(2, batch);
+
+        cluster.assertValueEverywhere(PRICE, null);
+        cluster.assertValueEverywhere(CURRENCY, "batch");
+    }
+
+    @Test
     void finishesBesideContinuousPutsAndBatches() {
         cluster.scheduleRepeating(70 * MILLISECOND, () -> cluster.startRequest(2, createBatch("batch")));
         cluster.scheduleRepeating(30 * MILLISECOND, () -> cluster.startRequest(0, cluster.createWrite(PRICE, "put")));
