@@ -261,10 +261,13 @@ class SessionFilterTest {
                 case "async" -> startTask(context, session, context::complete);
                 case "dispatch" -> startTask(context, session, context::dispatch);
                 case "exception_in_stream" -> {
-                    context.setTimeout(1);
+                    // Tomcat ends the response of a failed task only at the timeout.
+                    context.setTimeout(3000);
+                    Thread requestThread = Thread.currentThread();
                     var written = new CompletableFuture<Void>();
                     startTask(context, session, () -> {
                         written.complete(null);
+                        waitForRequestEnd(requestThread);
                         throw new IllegalStateException("the task has failed");
                     });
                     written.join();
@@ -275,6 +278,14 @@ class SessionFilterTest {
                     context.addListener(new TimeoutListener(session));
                 }
                 default -> throw new IllegalArgumentException("ending=" + ending + " is unknown");
+            }
+        }
+
+        /** Tomcat can close the connection without a response if a task throws while its request's thread is still returning. */
+        private static void waitForRequestEnd(Thread requestThread) {
+            while (Stream.of(requestThread.getStackTrace())
+                    .anyMatch(frame -> frame.getClassName().startsWith("org.apache.coyote."))) {
+                Thread.onSpinWait();
             }
         }
 
