@@ -19,7 +19,7 @@ and `DEL` is one write. [The manual](../docs/hashes.md#the-rule) lists its users
 | what a masked scan returns | the reserved rows too | Rejected on paper: a `DEL` of level 5 beside a replica of level 6 would see a header and no field, delete it, and revive all |
 | who ends an emptied hash's expiry | the origin refuses the put, and the client sends a transaction | The design's choice, not built. Clients of 0.4.0 cannot, a result cannot be dated by `AT`, and a put that may be stored cannot change its form |
 | | **the origin runs the transaction, and then the plain put** | No client changes |
-| | only then | Wrong guess: an import's puts cannot, so [the delete's origin tries too](bugs/import_inherits_expiry_of_emptied_hash.md) |
+| | only then | Wrong guess: an import's puts cannot, so the delete's origin tries too. That was [not enough](imported-hashes.md) either |
 | how a put finds a live field | a search from the first sort key | [1.3 to 5 s behind 200,000 tombstones](bugs/put_scans_tombstones_of_expiring_hash.md). One page from the end first still took 0.6 to 0.75 s with random names |
 | | **remembered fields first** | |
 | a field that is newer than a lost or unreachable batch | serve it, as before | Rejected: the batch may be the hash's first `EXPIRE`, which covers later fields |
@@ -51,6 +51,4 @@ Cold data was not measured. There a get with a sort key makes two more point rea
 
 ## Open
 
-- An import writes a header as a plain row. One that has expired deletes the fields of a newer hash under its key, and one that has not revives the expired fields that are still stored.
-  The export would have to tie each field to its hash's expiry. That was not attempted.
 - A partition key of [over 1,016 bytes](bugs/expire_refused_for_long_hash_key.md) has no reserved rows.

@@ -1,17 +1,9 @@
-# An import of strings fails in a writable shard, if two replicas failed just before it
+# An import of strings failed in a writable shard, if two replicas had failed just before it
 
-**Open.** Found by an independent tester (a model). No fix has been tried. The test is `testing/known-bugs/run import_of_strings_waits_for_two_replicas`, which is expected to fail.
-
-**Kind** refusal, until a replica returns.
-
-**Trigger** A shard of four replicas has run one `INCR`. Two replicas crash, and an import of 100 strings starts at once. With `--delay-s 6` it succeeds.
-
-**Expected** The import succeeds, as `SET` does. **Got** `0 of 100 items`, status 1, `REPLICA_BEHIND ... may lack a transaction from before all nodes knew of the import`.
-The import stays unfinished, so other shards with one replica down refuse transactions meanwhile, as documented.
-
-**Runs** 2 of 2 (94758584, de69eb77). **Control** (no transaction) 0 of 1. **0.4.0** 0 of 1.
-
-**Cause** `PartitionTombstones.checkWrite` now needs `findCheckContext` for every item of a shard whose register is used, and `mayHideDeletion` stays true while both replicas are down.
-By reading, so it does on each side of two live halves.
-
-**Fix to try** Document it. Or skip that condition for `LaterResults` if the unreachable members are no quorum of the register: two of four cannot have chosen a decision that the survivors lack.
+- **Found by:** an independent tester (a model).
+- **Symptom:** A shard of four replicas had run one `INCR`. Two crashed, and an import saved `0 of 100 items` until one returned. Release 0.4.0 imported them.
+- **Cause:** The check for [later results](import_replaces_field_transaction.md) used the condition for deletions, which two replicas can commit alone. A transaction needs all but one.
+- **Fix:** The origin goes on if a peer's status from after the hold's propagation shows no open decision, and no write that the origin lacks (`LaterResults.knowsAllDecisions`).
+- **Rejected:** Going on whenever two replicas are left. The origin may be the one member that has not voted.
+- **Tests:** `ImportedHashTest.importsStringAfterTwoOfFourReplicasHaveFailed` and `refusesStringWhileOnlyTheOtherSurvivorHasADecision`.
+- **Cost:** None. The import still waits if both survivors have an open decision, or if one has rebooted or lost its disk.

@@ -1,15 +1,8 @@
-# An import revives expired fields that its file does not have
+# An import revived expired fields that its file did not have
 
-**Open.** Found by an independent tester (a model). No fix has been tried. The test is `testing/known-bugs/run import_revives_expired_fields`, which is expected to fail.
-
-**Kind** wrong answer.
-
-**Trigger** No fault. Export a hash with a time to live. Add a field, and let the hash expire earlier. Import the export before the sweep, that is, within one to three minutes of the expiry (longer while sweeps fail).
-
-**Expected** Only the imported field. **Got** the expired `one_time_code` too, in the session that saw it expire, for the file's time to live.
-
-**Runs** 2 of 2 (94758584). **Control** 0 of 1. **0.4.0** has it too (1 of 1).
-
-**Cause** The imported header is a plain write with `clearedThrough` 0. It replaces the stored header, whose passed expiry was all that masked the field.
-
-**Fix to try** Apply an imported expiry with a transaction, or let the origin merge the stored mask into it.
+- **Found by:** an independent tester (a model).
+- **Symptom:** A hash was imported within minutes after its stored expiry. An expired one-time code returned, for the file's time to live. Release 0.4.0 did so too.
+- **Cause:** The imported header replaced the stored one, whose passed expiry was all that masked the field.
+- **Fix:** [The origin](../imported-hashes.md) merges the stored mask into the header.
+- **Tests:** `ImportedHashTest.revivesNoExpiredFieldAndKeepsItsSweepDue`, `revivesNoFieldThatWasWrittenAndExpiredDuringImport` and `refusesHeaderWhileStoredExpiryIsPassing`.
+- **Cost:** Two lookups for each imported header, which is refused from 300 ms before the stored expiry until the frontier has passed that.

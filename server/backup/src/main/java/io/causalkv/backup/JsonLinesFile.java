@@ -2,10 +2,9 @@ package io.causalkv.backup;
 
 import io.causalkv.backup.load.BlockSource;
 import io.causalkv.client.model.VersionedValue;
-import io.causalkv.core.Key;
+import io.causalkv.core.ImportedVersions;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
-import io.causalkv.core.Versioned;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -90,7 +89,10 @@ final class JsonLinesFile implements Closeable {
                 byte[] value =
                         PartitionHeader.isHeaderKey(key) ? extendPassedExpiry(parsedValue, baseTimestamp) : parsedValue;
                 var item = new VersionedValue(
-                        key, createVersion(baseTimestamp, start + items.size(), key, value, expiry), value, expiry);
+                        key,
+                        ImportedVersions.createVersion(baseTimestamp, start + items.size(), key, value, expiry),
+                        value,
+                        expiry);
                 itemCheck.accept(item);
                 items.add(item);
             });
@@ -111,33 +113,9 @@ final class JsonLinesFile implements Closeable {
                 : headerValue;
     }
 
-    /**
-     * Returns a version that grows with {@code ordinal}, so that the last line of a key wins in any order of arrival.
-     * Its lowest bits are a checksum, so that replicas agree if two parts of an import have a key at the same ordinal.
-     */
-    private static Version createVersion(long baseTimestamp, long ordinal, Key key, byte[] value, long expiry) {
-        long unsignedId = ordinal << Integer.SIZE | computeChecksum(key, value, expiry);
-        return new Version(baseTimestamp + (ordinal >>> Integer.SIZE), unsignedId ^ Long.MIN_VALUE);
-    }
-
-    /** Returns whether an import has created {@code version}, as opposed to a session, whose ids are random. */
-    static boolean isImportedVersion(Version version, Key key, byte[] value, long expiry) {
-        return (int) version.id() == (int) computeChecksum(key, value, expiry);
-    }
-
     /** Returns by how much the timestamps of this file's versions can exceed their base. */
     long getMaxTimestampOffset() {
         return byteCount >>> Integer.SIZE;
-    }
-
-    private static long computeChecksum(Key key, byte[] value, long expiry) {
-        var checksum = new CRC32C();
-        checksum.update(key.getEncoded());
-        checksum.update(value);
-        if (expiry != Versioned.NO_EXPIRY) {
-            checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, expiry));
-        }
-        return checksum.getValue();
     }
 
     /** Returns the offset of the first line feed from {@code start} whose next line begins an object, or the size. */

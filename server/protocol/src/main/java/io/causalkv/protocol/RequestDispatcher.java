@@ -27,6 +27,7 @@ import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.transaction.TransactionRouter;
 import io.causalkv.protocol.transaction.TransactionService;
 import io.causalkv.protocol.write.HashExpiryCheck;
+import io.causalkv.protocol.write.ImportedHashes;
 import io.causalkv.protocol.write.PartitionTombstones;
 import io.causalkv.protocol.write.PendingImports;
 import io.causalkv.protocol.write.WriteService;
@@ -79,7 +80,16 @@ final class RequestDispatcher {
         lister = new PartitionLister(node, readAdmission, compactor);
         feeds = new FeedService(node, readAdmission, gets, compactor);
         partitionTombstones = new PartitionTombstones(node, holds, readAdmission, gets, peers);
-        writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds, partitionTombstones);
+        writes = new WriteService(
+                node,
+                frontier,
+                verifier,
+                streams,
+                compactor,
+                parked,
+                holds,
+                partitionTombstones,
+                new ImportedHashes(node, this::serveRequest));
         pendingImports = new PendingImports(node, partitionTombstones::isQuorumUnreachable);
         transactions = new TransactionService(node, consensus, readAdmission, writes, compactor);
         transactionRouter = new TransactionRouter(transactions, peers, this::serveRequest);

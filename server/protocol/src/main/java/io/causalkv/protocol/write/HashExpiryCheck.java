@@ -73,7 +73,7 @@ public final class HashExpiryCheck {
         }
     }
 
-    /** Follows a delete, because an import's puts cannot end an expiry. A failure is left to the next put. */
+    /** Follows a delete, so that the next put needs no transaction. A failure is left to that put. */
     private void endExpiryIfEmpty(Key field, Context context) {
         Replica replica = node.state().findReplicaByLocator(field.getLocator());
         if (replica != null) {

@@ -6,8 +6,11 @@ import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.model.ReplicaStatus;
+import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.node.RebootFlag;
 import io.causalkv.protocol.read.GetService;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.VersionList;
@@ -42,6 +45,36 @@ final class LaterResults {
                         || replica.listPeers().stream()
                                 .map(peer -> peers.findLatestStatus(peer.nodeId(), replica))
                                 .anyMatch(status -> status != null && status.hasUsedRegister()));
+    }
+
+    /**
+     * Returns whether this replica has the result, or the open decision, of every transaction that was chosen by {@code position}. A quorum
+     * lacks at most one member, so it includes this one or any one peer, which then has the decision or its committed write.
+     */
+    boolean knowsAllDecisions(Replica replica, long position) {
+        return replica.getRegisterState().isVerified(node.disk().getUnverifiedTimeMicros())
+                && replica.listPeers().stream()
+                        .anyMatch(peer -> hasAllDecisionsOfPeer(replica, peer.nodeId(), position));
+    }
+
+    private boolean hasAllDecisionsOfPeer(Replica replica, int peerId, long position) {
+        ReplicaStatus status = peers.findStatus(peerId, replica);
+        Watermarks ownStream = status == null ? null : status.findStream(peerId);
+        return status != null
+                && ownStream != null
+                && ownStream.received() >= position
+                && status.isWholeCopy()
+                && !RebootFlag.isSetIn(status)
+                && status.getForgottenThrough() == 0
+                && status.getReadPosition() == Long.MAX_VALUE
+                && replica.getStreams().stream().allMatch(stream -> {
+                    Watermarks reported = status.findStream(stream.getOrigin());
+                    return reported != null
+                            && stream.getReceived()
+                                    >= Math.min(
+                                            reported.received(),
+                                            node.state().getFrontier().getTimestamp());
+                });
     }
 
     /**

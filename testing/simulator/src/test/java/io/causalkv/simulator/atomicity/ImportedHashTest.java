@@ -1,0 +1,277 @@
+package io.causalkv.simulator.atomicity;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static io.causalkv.simulator.support.HashCluster.toField;
+import static io.causalkv.simulator.support.TransactionCluster.KEY;
+import static io.causalkv.simulator.support.TransactionCluster.PURGE_MICROS;
+import static io.causalkv.simulator.support.TransactionCluster.assertRefusal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.ImportedVersions;
+import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.model.PurgeHold;
+import io.causalkv.protocol.model.Row;
+import io.causalkv.simulator.scenario.Fault;
+import io.causalkv.simulator.support.HashCluster;
+import io.causalkv.simulator.support.ScriptedCluster;
+import io.causalkv.simulator.support.SimulatedSweeper;
+import io.causalkv.simulator.support.TransactionCluster;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An imported hash acts as an HSET and an EXPIREAT at the import's start. */
+final class ImportedHashTest {
+    private static final long LONG_TIME_TO_LIVE_MICROS = 1000 * SECOND;
+
+    private HashCluster hash = new HashCluster(TransactionCluster.SHORT_AGE_CONFIG);
+    private PurgeHold hold = PurgeHold.createActive("unused", "", 1, 1, 1);
+    private int lineCount;
+
+    @Test
+    void revivesNoExpiredFieldAndKeepsItsSweepDue() {
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "expired"), getTime() + SECOND);
+        hash.cluster.runFor(2 * SECOND);
+        startImport();
+        long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
+
+        importField("imported");
+        importExpiry(expiry);
+
+        assertHash(expiry, "imported");
+        changeHold(hold.withFinishedPart(0).withEnd(getTime()));
+        SimulatedSweeper.startSweeps(hash.cluster);
+        hash.cluster.runFor(2 * PURGE_MICROS);
+        assertThat(hash.cluster.nodes.getNode(1).getRows()).extracting(Row::key).doesNotContain(toField("expired"));
+        assertHash(expiry, "imported");
+    }
+
+    @Test
+    void importedFieldsOutlastStoredExpiryThatPassesDuringImport() {
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "expired"), getTime() + 2 * SECOND);
+        startImport();
+        long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
+
+        importField("first");
+        importExpiry(expiry);
+        importField("second");
+
+        assertHash(expiry, "first", "second");
+    }
+
+    @Test
+    void revivesNoFieldThatWasWrittenAndExpiredDuringImport() {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "older"), getTime() + 5 * SECOND);
+        startImport();
+        hash.putFields(1, context, "later");
+        hash.cluster.runFor(4 * SECOND);
+
+        importExpiry(getTime() + LONG_TIME_TO_LIVE_MICROS);
+
+        assertHash(Versioned.NO_EXPIRY);
+    }
+
+    @Test
+    void refusesHeaderWhileStoredExpiryIsPassing() {
+        long storedExpiry = getTime() + 5 * SECOND;
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "stored"), storedExpiry);
+        startImport();
+        hash.cluster.runFor(storedExpiry - getTime() + MILLISECOND);
+
+        assertRefusal(
+                hash.cluster.sendRequest(1, createHeader(getTime() + LONG_TIME_TO_LIVE_MICROS)),
+                ErrorCode.REPLICA_BEHIND);
+    }
+
+    @Test
+    void expiredHeaderDeletesNoStoredField() {
+        long passedExpiry = getTime();
+        hash.putFields(1, Context.EMPTY, "stored");
+        startImport();
+
+        importExpiry(passedExpiry);
+
+        assertHash(Versioned.NO_EXPIRY, "stored");
+    }
+
+    @Test
+    void expiredHeaderMasksFieldsOfOtherParts() {
+        long passedExpiry = getTime();
+        startImport();
+        hash.putFields(1, Context.EMPTY, "later");
+
+        importField("first");
+        importExpiry(passedExpiry);
+        importField("second");
+
+        assertHash(Versioned.NO_EXPIRY, "later");
+    }
+
+    /** A known issue. With a fix, the hash has only the stored field. */
+    @Test
+    void isExpectedToFailToMaskFieldsOfOtherPartsBesideStoredField() {
+        long passedExpiry = getTime();
+        hash.putFields(1, Context.EMPTY, "stored");
+        startImport();
+
+        importField("expired");
+        importExpiry(passedExpiry);
+
+        assertHash(Versioned.NO_EXPIRY, "expired", "stored");
+    }
+
+    /** With 2 s, the stored expiry passes before the item arrives. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8})
+    void fieldImportedIntoHashThatTransactionHasEmptiedIsPermanent(int secondsToLive) {
+        emptyHash(getTime() + secondsToLive * SECOND);
+        startImport();
+
+        importField("imported");
+
+        hash.cluster.runFor(8 * SECOND);
+        assertHash(Versioned.NO_EXPIRY, "imported");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void importedExpiryReplacesThatOfEmptiedHash(boolean isHeaderFirst) {
+        emptyHash(getTime() + 8 * SECOND);
+        startImport();
+        long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
+
+        if (isHeaderFirst) {
+            importExpiry(expiry);
+        }
+        importField("imported");
+        if (!isHeaderFirst) {
+            importExpiry(expiry);
+        }
+
+        hash.cluster.runFor(8 * SECOND);
+        assertHash(expiry, "imported");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8})
+    void fieldImportedBesideStoredFieldExpiresWithIt(int secondsToLive) {
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "stored"), getTime() + secondsToLive * SECOND);
+        startImport();
+
+        importField("imported");
+
+        hash.cluster.runFor(8 * SECOND);
+        assertHash(Versioned.NO_EXPIRY);
+    }
+
+    @Test
+    void importsStringAfterTwoOfFourReplicasHaveFailed() {
+        startFourReplicas();
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 60 * SECOND, 0, 3);
+        startImport();
+
+        Context context =
+                hash.cluster.sendWrite(1, createItem(KEY, TransactionCluster.encodeText("7"), Versioned.NO_EXPIRY));
+
+        assertThat(hash.cluster.getValue(1, KEY, context)).isEqualTo("7");
+    }
+
+    @Test
+    void refusesStringWhileOnlyTheOtherSurvivorHasADecision() {
+        startFourReplicas();
+        long timestamp = getTime();
+        hash.cluster.setDropFilter((senderId, receiverId, message) -> (senderId == 0 || senderId == 3)
+                && (receiverId == 1 || (receiverId == 2 && !(message instanceof PeerMessage.Consensus))));
+        hash.cluster.runTransaction(0, Transaction.of(new Step.Add(KEY, 1)));
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 60 * SECOND, 0, 3);
+        startImport(timestamp);
+
+        assertRefusal(
+                hash.cluster.sendRequest(1, createItem(KEY, TransactionCluster.encodeText("7"), Versioned.NO_EXPIRY)),
+                ErrorCode.REPLICA_BEHIND);
+    }
+
+    private void startFourReplicas() {
+        hash = new HashCluster(new TransactionCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2, 3), List.of(1, 3, 4))), ProtocolConfig.DEFAULT));
+        hash.cluster.runTransaction(0, Transaction.of(new Step.Add(KEY, 1)));
+        hash.cluster.runFor(2 * SECOND);
+    }
+
+    private void emptyHash(long expiry) {
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "old"), expiry);
+        hash.cluster.runTransaction(0, Transaction.of(new Step.Delete(toField("old"))));
+    }
+
+    private void startImport() {
+        hash.cluster.runFor(10 * MILLISECOND);
+        startImport(getTime());
+    }
+
+    private void startImport(long timestamp) {
+        changeHold(PurgeHold.createActive("carts", "", timestamp, timestamp, 1));
+        hash.cluster.runFor(4 * SECOND);
+    }
+
+    private void changeHold(PurgeHold changed) {
+        hold = changed;
+        hash.cluster
+                .nodes
+                .getNode(1)
+                .runAction(protocol -> protocol.getPurgeHolds().mergeHold(changed));
+    }
+
+    private void importField(String name) {
+        hash.cluster.sendWrite(1, createItem(toField(name), new byte[1], Versioned.NO_EXPIRY));
+    }
+
+    private void importExpiry(long expiry) {
+        hash.cluster.sendWrite(2, createHeader(expiry));
+        hash.cluster.sendWrite(2, createItem(PartitionHeader.createTimerKey(KEY), new byte[0], expiry));
+    }
+
+    private Request.Write createHeader(long expiry) {
+        return createItem(
+                PartitionHeader.createHeaderKey(KEY),
+                Objects.requireNonNull(PartitionHeader.encodeHeader(0, expiry)),
+                Versioned.NO_EXPIRY);
+    }
+
+    private Request.Write createItem(Key key, byte[] value, long expiry) {
+        return new Request.Write(
+                0,
+                key,
+                value,
+                ImportedVersions.createVersion(hold.minTimestamp(), lineCount++, key, value, expiry),
+                Context.EMPTY,
+                false,
+                expiry);
+    }
+
+    private void assertHash(long expectedExpiry, String... expectedNames) {
+        hash.cluster.runFor(SECOND);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            Reply.Page page =
+                    hash.scanPage(nodeId, Context.EMPTY, HashCluster.ALL_ITEMS, 10, Request.ScanMode.FIRST_FIELD);
+            assertThat(HashCluster.listNames(page)).containsExactly(expectedNames);
+            assertThat(page.items()).allMatch(field -> field.expiry() == expectedExpiry);
+        }
+    }
+
+    private long getTime() {
+        return hash.cluster.nodes.getClusterTimeMicros();
+    }
+}
