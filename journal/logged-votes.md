@@ -27,12 +27,9 @@ A decision of level 5 counts as validated.
 | a leader with open rounds resigns at a request for a copy | The model's rule. Rejected on paper: every reboot or join of a member would leave transactions indeterminate |
 | a voter compares its writes with the base versions | Rejected on paper: every round would carry them. A report with only older writes now costs a second round |
 
-## What remains
+## Two lost registers
 
-Two members can lose their registers in turn without a reported loss: the first has its rows again but still waits for the third member's answer to its copy, and then the second is rolled back.
-If the third has missed the last ballots, all then copy its outdated register, and publish a decision that a later leader had dropped. That transaction appears as applied, although a later one has not seen it.
-The simulator found this once (`TRANSACTIONS` seed 40082, with an old disk at both members within 4 s). Level 5 has the same bug.
-It is open: [its entry](bugs/old_disks_republish_dropped_decision.md) has the test and an attempt at a fix.
+A copy of the register assumes that only one member has forgotten its votes. A lost disk therefore [counts as one until that copy is logged](bugs/old_disks_republish_dropped_decision.md).
 
 ## Evidence
 

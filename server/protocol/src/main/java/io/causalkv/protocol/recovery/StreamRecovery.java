@@ -98,7 +98,18 @@ public final class StreamRecovery {
         return statuses != null
                 && statuses.values().stream().allMatch(status -> status.isWholeCopy() && !status.hasGap())
                 && haveAllReached(statuses.values(), Objects.requireNonNull(replica.findStream(node.id())))
-                && tryCollect(replica, replica.getSelf(), computeOwnPositionBound(node));
+                && tryCollect(replica, replica.getSelf(), computeOwnPositionBound(node))
+                && !mayLackVotes(replica);
+    }
+
+    /**
+     * C8: a copy of the register assumes that no other member has forgotten a vote. A lost disk therefore counts as one until that copy
+     * is logged, so that the loss of a second disk is reported.
+     */
+    private boolean mayLackVotes(Replica replica) {
+        return replica.getPhase() == ReplicaPhase.RECOVERING
+                && !replica.getRegisterState().isVerified(node.disk().getUnverifiedTimeMicros())
+                && peers.collectKnownStatuses(replica).values().stream().anyMatch(ReplicaStatus::hasUsedRegister);
     }
 
     private void collectOwnStream(Replica replica) {
@@ -111,7 +122,7 @@ public final class StreamRecovery {
                 && !replica.getPhase().mayLackAcknowledgedWrites();
         if (isUnused
                 ? node.clock().getTimeMicros() <= replica.getSelf().startPosition()
-                : !tryCollect(replica, replica.getSelf(), positionBound)) {
+                : !tryCollect(replica, replica.getSelf(), positionBound) || mayLackVotes(replica)) {
             return;
         }
         if (replica.getPhase() != ReplicaPhase.COLLECTED) {

@@ -3,20 +3,31 @@ package io.causalkv.simulator.atomicity;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static io.causalkv.simulator.support.TransactionCluster.KEY;
+import static io.causalkv.simulator.support.TransactionCluster.encodeText;
+import static io.causalkv.simulator.support.TransactionCluster.toOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
+import io.causalkv.core.WriteItem;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.transaction.Receipt;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.wire.AttemptBounds;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.ConsensusMessage;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.SimulatedOperator;
 import io.causalkv.simulator.support.ScriptedCluster;
 import io.causalkv.simulator.support.TransactionCluster;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,18 +50,37 @@ class LostRegisterTest {
         assertThat(cluster.getLatest(1, DROPPED_RECEIPT_KEY)).isNull();
     }
 
-    /** A known bug: both purchases have a receipt, but the stock has only one decrement. */
     @ParameterizedTest
     @CsvSource({"5, OLD_DISK", "5, WIPE", "6, OLD_DISK", "6, WIPE"})
-    void isExpectedToFailToKeepADecisionDroppedIfTheFirstMemberHasOnlyItsRows(int featureLevel, NodeAction action) {
+    void reportsALossIfTheFirstMemberHasOnlyItsRows(int featureLevel, NodeAction action) {
         TransactionCluster cluster = loseTwoDisks(featureLevel, action, false);
 
-        assertThat(cluster.getLatest(1, KEY)).isEqualTo("4");
-        assertThat(cluster.getLatest(1, APPLIED_RECEIPT_KEY)).isNotNull();
-        assertThat(cluster.getLatest(1, DROPPED_RECEIPT_KEY)).isNotNull();
+        assertThat(cluster.sendTransaction(1, Transaction.of(new Step.Read(DROPPED_RECEIPT_KEY))))
+                .isInstanceOf(Reply.Failure.class);
+
+        var merge = new SimulatedOperator(cluster.nodes).startMerge(0, List.of(), (_, _) -> true);
+        cluster.runUntil(merge::isDone, 30 * SECOND);
+        assertThat(merge).isCompleted();
+        cluster.runFor(8 * SECOND);
+        assertThat(readInNewSession(cluster, KEY)).isEqualTo(encodeText("4"));
+        assertThat(readInNewSession(cluster, APPLIED_RECEIPT_KEY)).isNotNull();
+        assertThat(readInNewSession(cluster, DROPPED_RECEIPT_KEY)).isNull();
+        assertThat(cluster.nodes.getNodes()).allMatch(SimulatedNode::hasRebuiltReplicas);
     }
 
-    /** If {@code allowsFirstCopy} is false, no member can copy the register of the stale one until both have their rows again. */
+    private static byte @Nullable [] readInNewSession(TransactionCluster cluster, Key key) {
+        var request = new Request.Transact(
+                0,
+                Transaction.of(new Step.Read(key)),
+                Context.EMPTY,
+                cluster.nodes.getClusterTimeMicros(),
+                AttemptBounds.NONE);
+        WriteItem item =
+                toOutcome(cluster.sendRequest(1, request)).getLastResult().findItem();
+        return item == null ? null : item.value();
+    }
+
+    /** If {@code allowsFirstCopy} is false, no member can copy the register of the stale one until both have lost their disks. */
     private static TransactionCluster loseTwoDisks(int featureLevel, NodeAction action, boolean allowsFirstCopy) {
         ClusterMap map = ScriptedCluster.MAP;
         var cluster = new TransactionCluster(
@@ -102,9 +132,17 @@ class LostRegisterTest {
     }
 
     private static void replaceDisk(TransactionCluster cluster, NodeAction action, int nodeId) {
-        cluster.injectFault(action, 100 * MILLISECOND, nodeId);
+        // The fault injector would spare a disk while another member recovers.
+        SimulatedNode node = cluster.nodes.getNode(nodeId);
+        node.killNode();
+        if (action == NodeAction.WIPE) {
+            node.wipeDisk();
+        } else {
+            node.restoreBackup();
+        }
+        cluster.runFor(100 * MILLISECOND);
+        node.startNode();
         cluster.runFor(8 * SECOND);
-        assertThat(cluster.nodes.getNode(nodeId).hasRebuiltReplicas()).isTrue();
     }
 
     private static boolean isCopyMessage(ConsensusMessage message) {
