@@ -26,6 +26,8 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | guards | the flag 4 in that byte, also before a register (`GuardFields`) | [plain writes that conflict with a decision](guards.md) |
 | withheld acknowledgments | the tags 65,536 plus an origin's id, and the tag 21, of a replica's status | the first conflicting write of a stream; the time up to which a new or wiped member lacks guards |
 | copy numbers | log record type 65, and the site session's message types 8 and 9 | a lease grantor [detects a clone](host-state.md#a-clone-that-has-voted) of its directories |
+| a site's version floor | a dot with the origin 65,535 and the locator `7fff9d41c7e20804` in a site's past (`FloorDot`) | a transaction wins over the failed writes of the site's other connections |
+| a version floor below the context | a negative floor field in a token of format 2, also at level 5, since release 0.4.0 ignores it | [a transaction wins over its session's failed writes](bugs/token_drops_version_floor.md) |
 | promised ballot | the tag 20 of a replica's status | an idle leader learns that it was deposed |
 | table files | RocksDB's format 6, and the empty file `store/level-6` | checksums cover the footer, the file and the offset |
 | saved map | `cluster-ID-node-N-map` in the state directory: the map and its CRC-32C | the topology survives the loss of all volumes |

@@ -1,19 +1,11 @@
-# A token drops the version floor, so a failed put still replaces the session's later transaction
+# A token dropped the version floor, so a failed put replaced the session's later transaction
 
-**Open.** Found by an independent tester (a model). No fix has been tried. The test is `testing/known-bugs/run token_drops_version_floor`, which is expected to fail.
-
-**Kind:** lost write; the fix of failed_put_replaces_own_transaction (45f1c909) is incomplete. **0.4.0 has it too** (20 of 20), where it was the known bug.
-
-**Promise:** Transactions ("A transaction wins over its own session's failed writes").
-
-**Trigger:** No fault. A put of "cancelled" times out in flight. The session moves by its token, puts another key, and is exported and imported again, as between two web requests. It then compares and sets "open" to "paid", successfully. The failed put arrives.
-
-**Expected:** "paid". **Got:** "cancelled".
-
-**Runs:** 2 of 2; 20 of 20 keys each. **Control** (no token between the other put and the compare-and-set): 0 of 20.
-
-**Cause:** `TokenCodec.encodeBytes` (line 95) stores the floor only if it is above the context's highest position, and the decoder otherwise returns 0 (line 212). That suffices for puts, whose versions exceed the context. `TransactionOperation` (line 131) sends `getVersionFloor()` alone, so the result is not raised.
-
-From the code, not run: this should affect cookies, `SESSION RUN`, and the Python and Node packages, which pass a token with each command. `SiteCommands.isShared` likewise treats a floor below the site's past as shared, so another connection without a token has no floor.
-
-**Fix to try:** keep the floor in the token while a write with that timestamp can still commit, also below the context.
+- **Found by** an independent tester (a model), without a fault. Release 0.4.0 has it too.
+- **How it showed:** a put of "cancelled" timed out in flight. The session put another key, passed through a token, and set "open" to "paid" with a compare-and-set. The failed put then replaced "paid", in 20 of 20 keys.
+- **Cause:** a floor below the context was taken as redundant. That holds for puts, whose versions exceed the context, but a transaction needs the floor itself (V5). Three places dropped it: the token, the exchange of another user's token, and the site's session.
+- **Fix:** a token stores such a floor as a negative offset, which release 0.4.0 reads and ignores. The exchange keeps it. From feature level 6, the site's past carries it as a reserved dot (`FloorDot`), so it is shared, logged and recovered with that past.
+  A floor never ends, because a restarted origin can commit a failed write at any later time.
+- **Tests:** `TokenCodecTest.restoresTheContextAndTheVersionFloor` and `SiteSessionTest.sharesAVersionFloorThatIsBelowThePast`. The simulator's users now pass such tokens, and its oracle follows a failed write through them.
+- **Cost:** 10 bytes in each token of a session that has had an indeterminate write. After one in a site's session, the transactions of all its connections have [guards](../guards.md) for 42 s.
+- **Limits:** a client of 0.4.0 that imports and exports a token drops the floor. Its format has no field that it would keep without using it, and it sends no floor itself.
+  A Redis command whose node reaches no majority of the lease grantors cannot share its floor, and counts for other connections as [one without a reply](../../docs/redis.md#after-a-disconnection).

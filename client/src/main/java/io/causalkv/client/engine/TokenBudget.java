@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * limit would not make a replica refuse the session.
  */
 public final class TokenBudget {
-    /** 1,023 characters are 767 bytes, of which the header, the version floor, the start time and the signature take at most 32. */
-    private static final int MAX_CONTEXT_BYTES = 735;
+    /** 1,023 characters are 767 bytes, of which the header, the version floor, the start time and the signature take at most 34. */
+    private static final int MAX_CONTEXT_BYTES = 733;
 
     /** Each parallel response leaves a cookie. With this many dots it has about 250 bytes, so 30 fit a header of 8 KiB. */
     private static final int MAX_COOKIE_DOT_COUNT = 10;

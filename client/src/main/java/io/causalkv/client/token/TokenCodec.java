@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  * Encodes the sessions of one cluster as tokens. Thread-safe.
  *
  * <p>A token has a header byte (format version and flags), the cluster id (4 bytes), the context, the version floor if
- * it is above the context, and then either a CRC32C (4 bytes) or a key id (1) and a truncated HMAC-SHA256 (12). The
+ * there is one, and then either a CRC32C (4 bytes) or a key id (1) and a truncated HMAC-SHA256 (12). The
  * text form is base64url without padding.
  *
- * <p>In format 2, the session's start time in milliseconds follows the floor. Format 1 is written below feature level 5, and has
+ * <p>The floor is stored as its offset from the context's highest position. In format 2, a floor at or below that position has the
+ * offset minus 1, which release 0.4.0 ignores, and the session's start time in milliseconds follows the floor. Format 1 is written below feature level 5, and has
  * only one of the two: a negative floor is the start time. A token with a causal past and no start time counts as older than every loss.
  */
 public final class TokenCodec {
@@ -92,8 +93,13 @@ public final class TokenCodec {
         long startMicros = session.getStartMicros();
         long startMillis =
                 context.getMaxPosition() == 0 || startMicros == SessionState.NOT_STARTED ? 0 : startMicros / 1000;
-        long floorOffset = Math.max(0, session.getVersionFloor() - context.getMaxPosition());
-        long floorField = floorOffset == 0 && formatVersion == LEVEL_4_FORMAT_VERSION ? -startMillis : floorOffset;
+        long versionFloor = session.getVersionFloor();
+        long floorField = versionFloor - context.getMaxPosition();
+        if (floorField <= 0 && formatVersion == LEVEL_4_FORMAT_VERSION) {
+            floorField = -startMillis;
+        } else if (floorField <= 0) {
+            floorField = versionFloor == 0 ? 0 : floorField - 1;
+        }
         ByteBuf output = Unpooled.buffer(64);
         output.writeByte(
                 formatVersion << FLAG_BITS | (keys.isEmpty() ? 0 : SIGNED_FLAG) | (floorField != 0 ? FLOOR_FLAG : 0));
@@ -210,6 +216,9 @@ public final class TokenCodec {
             throw Fields.createMalformed("startMillis=" + startMillis + " is out of range");
         }
         long versionFloor = floorField > 0 ? context.getMaxPosition() + floorField : 0;
+        if (floorField < 0 && header >> FLAG_BITS == FORMAT_VERSION) {
+            versionFloor = Math.max(0, context.getMaxPosition() + floorField + 1);
+        }
         long startMicros = context.getMaxPosition() == 0 ? SessionState.NOT_STARTED : startMillis * 1000;
         return new TokenContents(tokenClusterId, context, versionFloor, startMicros, (header & SIGNED_FLAG) != 0);
     }

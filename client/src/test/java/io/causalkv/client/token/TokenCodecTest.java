@@ -13,6 +13,8 @@ import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenCodecTest {
     private static final long NOW = 1_700_000_000_000_000L;
@@ -29,13 +31,13 @@ class TokenCodecTest {
         assertThat(SIGNED.encodeText(SESSION)).matches("[A-Za-z0-9_-]+");
     }
 
-    @Test
-    void restoresTheContextAndTheVersionFloor() {
-        SessionState decoded =
-                SIGNED.decodeText(SIGNED.encodeText(new SessionState(SESSION.getContext(), NOW + 5)), NOW);
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, NOW - 300_000, NOW - 1, NOW, NOW + 1, NOW + 5})
+    void restoresTheContextAndTheVersionFloor(long versionFloor) {
+        SessionState decoded = encodeAndDecode(new SessionState(SESSION.getContext(), versionFloor));
 
         assertThat(decoded.getContext()).isEqualTo(SESSION.getContext());
-        assertThat(decoded.getVersionFloor()).isEqualTo(NOW + 5);
+        assertThat(decoded.getVersionFloor()).isEqualTo(versionFloor);
     }
 
     @Test

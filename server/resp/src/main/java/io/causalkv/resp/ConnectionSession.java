@@ -37,7 +37,7 @@ final class ConnectionSession {
 
     private int unsharedCount;
 
-    /** At or above the versions of the connection's failed writes in the site's session. */
+    /** At or above the versions of the failed writes of the connection, and of the site's session. */
     private long siteVersionFloor;
 
     /** When the connection first had a result in the site's session. It is refused what a later accepted loss may have undone. */
@@ -152,6 +152,7 @@ final class ConnectionSession {
         }
         Context knownPast = access == Access.READ ? site.findPastWithoutBound(minReportNumber) : null;
         Context retainedPast = knownPast == null ? null : knownPast.uniteWith(unsharedPast);
+        siteVersionFloor = Math.max(siteVersionFloor, site.getVersionFloor());
         var commandState = SessionState.createStable(siteContext.uniteWith(unsharedPast), siteVersionFloor);
         commandState.lowerStartTime(siteStartMicros);
         state = commandState;

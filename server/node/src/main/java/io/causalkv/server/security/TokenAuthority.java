@@ -56,7 +56,7 @@ public record TokenAuthority(
                     "the token is from a user whose writes this user cannot read, and it depends on writes that not all"
                             + " live replicas hold");
         }
-        return new SessionState(covering, 0, session.getStartMicros());
+        return new SessionState(covering, session.getVersionFloor(), session.getStartMicros());
     }
 
     private TokenCodec createCodec(Principal principal) {

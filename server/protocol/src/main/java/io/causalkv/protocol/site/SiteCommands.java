@@ -4,6 +4,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
@@ -93,13 +94,19 @@ final class SiteCommands {
     }
 
     void shareResult(Context context, long versionFloor, Listener listener) {
-        if (isShared(context, versionFloor)) {
+        // A transaction needs the floor itself, and a plain write only a past that has reached it.
+        boolean hasLevel6 = FeatureLevels.hasLevel6(node.getMap());
+        Context added = hasLevel6 && versionFloor > FloorDot.findFloor(confirmedPast)
+                ? FloorDot.addFloor(context, versionFloor)
+                : context;
+        long minPosition = hasLevel6 ? 0 : versionFloor;
+        if (isShared(added, minPosition)) {
             listener.handleOutcome(null);
             return;
         }
-        // After maxClockAheadMicros, the time of every node is above the version, whether it has been shared or not.
-        long waitMicros = context.equals(Context.EMPTY) ? node.config().maxClockAheadMicros() : getWaitMicros();
-        proposeOrQueue(new Result(context, versionFloor, node.getMonotonicMicros() + waitMicros, listener));
+        // After maxClockAheadMicros, the time of every node is above minPosition, whether it has been shared or not.
+        long waitMicros = added.equals(Context.EMPTY) ? node.config().maxClockAheadMicros() : getWaitMicros();
+        proposeOrQueue(new Result(added, minPosition, node.getMonotonicMicros() + waitMicros, listener));
         useHolder().sendRequiredReports();
         finishCommands();
     }

@@ -50,12 +50,16 @@ record SiteFrontier(LocalNode node, FrontierTracker tracker, ContextCompactor co
 
     /** Returns whether {@code dot} is neither covered nor known to be unreachable. */
     boolean isPending(Dot dot) {
-        return !(isLogStalled(node) && isCoveredUnlogged(getLimits(), dot))
+        return !FloorDot.isFloorDot(dot)
+                && !(isLogStalled(node) && isCoveredUnlogged(getLimits(), dot))
                 && coverage.findCoveringPosition(dot, node.state().getFrontier()) == DotCoverage.PENDING;
     }
 
     Context compactContext(Context context) {
-        return compactor.compactContext(isLogStalled(node) ? replaceCoveredDots(addGapDots(context)) : context, 0);
+        return FloorDot.compactWrites(
+                context,
+                writes -> compactor.compactContext(
+                        isLogStalled(node) ? replaceCoveredDots(addGapDots(writes)) : writes, 0));
     }
 
     /** See {@link ContextCompactor#findCoveringFrontier}. The heard frontier covers no shard dot. */

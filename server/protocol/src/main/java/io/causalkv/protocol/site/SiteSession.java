@@ -117,6 +117,11 @@ public final class SiteSession {
         return past == null ? null : stampPast(past);
     }
 
+    /** Returns the version floor that belongs to the last result of {@link #findPast}. It is 0 below feature level 6. */
+    public long getVersionFloor() {
+        return commands == null ? 0 : FloorDot.findFloor(commands.getKnownPast());
+    }
+
     /** Returns the known past without the bound that {@link #findPast} adds for reads, or null if it adds none. */
     public @Nullable Context findPastWithoutBound(long minReportNumber) {
         if (commands == null || commands.findPast(Access.WRITE, minReportNumber) != null) {
@@ -129,7 +134,7 @@ public final class SiteSession {
     private Context stampPast(Context past) {
         boolean isLogCurrent = !SiteFrontier.isLogStalled(node)
                 && node.clock().getOriginMicros() <= node.state().getClockEpochMicros();
-        return stamper.stampPast(past, isLogCurrent);
+        return stamper.stampPast(FloorDot.removeFloor(past), isLogCurrent);
     }
 
     /** Reports when {@link #findPast} should be tried again. */

@@ -47,6 +47,14 @@ public final class CausalPast {
         maxPassedExpiry = Math.max(maxPassedExpiry, other.maxPassedExpiry);
     }
 
+    /** As {@link #uniteWith}, for a session that continues {@code other}, and so owns its indeterminate writes. */
+    void continueSession(CausalPast other) {
+        uniteWith(other);
+        if (other.ownIndeterminate != null) {
+            addIndeterminate(other.ownIndeterminate);
+        }
+    }
+
     /** Records that a read found no value of the key, which proves that {@code passedExpiry} has passed. */
     void addAbsence(int keyIndex, long passedExpiry) {
         absentKeyIndexes.set(keyIndex);

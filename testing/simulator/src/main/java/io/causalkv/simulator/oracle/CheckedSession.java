@@ -87,7 +87,7 @@ public final class CheckedSession {
         environment.traceOperation(() -> name + " imports the token of " + source.name);
         long clusterTimeMicros = Math.max(cluster.getTrueTimeMicros(), source.state.getMaxTimestamp());
         state.mergeState(tokenCodec.decodeText(tokenCodec.encodeText(source.state), clusterTimeMicros));
-        past.uniteWith(source.past);
+        past.continueSession(source.past);
         environment.counters().incrementSum("operation.import_token");
     }
 

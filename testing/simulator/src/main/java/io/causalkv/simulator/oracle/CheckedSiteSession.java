@@ -153,7 +153,7 @@ public final class CheckedSiteSession {
             }
             phase = Phase.EXECUTING;
             environment.counters().recordSample("site_session.dots", context.getDotCount());
-            var state = SessionState.createStable(context, 0);
+            var state = SessionState.createStable(context, session.getVersionFloor());
             operation
                     .body()
                     .accept(
@@ -164,7 +164,7 @@ public final class CheckedSiteSession {
         private void shareResult(SiteSession session, SessionState state) {
             session.shareResult(state.getInherited(), state.getVersionFloor(), refusal -> {
                 if (refusal == null) {
-                    siteContext.uniteWith(past);
+                    siteContext.continueSession(past);
                 }
                 environment.events().scheduleAfter(0, () -> endCommand(refusal));
             });

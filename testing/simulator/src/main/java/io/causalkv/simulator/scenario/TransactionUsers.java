@@ -115,6 +115,12 @@ public final class TransactionUsers {
         return new CheckedSession("txn" + sessionCount++, cluster, ledger, listener, random.drawElement(clients));
     }
 
+    private CheckedSession continueSession(CheckedSession source) {
+        CheckedSession session = createSession();
+        session.importToken(source);
+        return session;
+    }
+
     private void scheduleOperation(CheckedSession previous) {
         cluster.getEnvironment().events().scheduleAfter(random.drawBetween(1, MAX_THINK_MICROS), () -> {
             if (stopping) {
@@ -167,7 +173,18 @@ public final class TransactionUsers {
                 session.moveToClient(random.drawElement(shortTimeoutClients));
                 startPlainWrite(session, key, () -> {
                     session.moveToClient(random.drawElement(clients));
-                    runTransaction(session, partitionIndex, List.of(), steps, onDone);
+                    Runnable transact = () -> runTransaction(
+                            random.nextBoolean() ? session : continueSession(session),
+                            partitionIndex,
+                            List.of(),
+                            steps,
+                            onDone);
+                    // A later write puts the context above the version floor.
+                    if (random.nextBoolean()) {
+                        startPlainWrite(session, random.drawElement(workloadKeys), transact);
+                    } else {
+                        transact.run();
+                    }
                 });
             }
             default ->

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.EngineConfig;
+import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LeaseGrantorTerm;
@@ -85,6 +87,29 @@ class SiteSessionTest {
             assertThat(getVersion(FIRST_NODE + (index + 1) % nodeCount, MESSAGE))
                     .contains(written);
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "KILL", "POWER_LOSS"})
+    void sharesAVersionFloorThatIsBelowThePast(NodeAction action) {
+        startSite(3);
+        long versionFloor = putValue(FIRST_NODE, MESSAGE).orElseThrow().timestamp();
+        assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
+        var outcomes = new ArrayList<Boolean>();
+        cluster.getNode(FIRST_NODE)
+                .runAction(protocol -> protocol.getSiteSession()
+                        .shareResult(Context.EMPTY, versionFloor, refusal -> outcomes.add(refusal == null)));
+        cluster.runUntil(() -> !outcomes.isEmpty(), SECOND);
+        assertThat(outcomes).containsExactly(true);
+
+        cluster.injectFault(action, SECOND, siteNodeIds);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(putValue(SECOND_NODE, LISTING)).isPresent();
+        Optional<SessionState> state = runCommand(
+                SECOND_NODE, Access.WRITE, (checked, callback) -> callback.handleSuccess(checked.getState()));
+        assertThat(state.orElseThrow().getVersionFloor()).isEqualTo(versionFloor);
+        assertThat(state.orElseThrow().getContext().getDots()).allMatch(dot -> dot.origin() < FIRST_NODE);
     }
 
     @Test
