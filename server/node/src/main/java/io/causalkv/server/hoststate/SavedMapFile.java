@@ -2,8 +2,6 @@ package io.causalkv.server.hoststate;
 
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.FeatureLevels;
-import io.causalkv.core.map.Member;
-import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.storage.io.Disk;
 import java.io.IOException;
@@ -37,20 +35,18 @@ public final class SavedMapFile {
      * Reads the file. Blocks.
      *
      * @param loggedMap that of the node's volume, or null if it is empty
-     * @throws IllegalArgumentException if the volume is so old that the saved map would erase one of its shards
      */
-    public SavedMapFile(Path markerFile, int nodeId, @Nullable ClusterMap loggedMap, Executor blockingExecutor)
-            throws IOException {
+    public SavedMapFile(Path markerFile, @Nullable ClusterMap loggedMap, Executor blockingExecutor) throws IOException {
         file = markerFile.resolveSibling(markerFile.getFileName() + "-map");
         this.blockingExecutor = blockingExecutor;
         ClusterMap saved = readMap();
-        if (saved != null && loggedMap != null && saved.getEpoch() > loggedMap.getEpoch()) {
-            checkVolume(nodeId, loggedMap, saved);
-            if (!FeatureLevels.hasLevel6(loggedMap)) {
-                // An operator may have undone the upgrade with snapshots, and nodes of the earlier release may run.
-                Files.delete(file);
-                saved = null;
-            }
+        if (saved != null
+                && loggedMap != null
+                && saved.getEpoch() > loggedMap.getEpoch()
+                && !FeatureLevels.hasLevel6(loggedMap)) {
+            // An operator may have undone the upgrade with snapshots, and nodes of the earlier release may run.
+            Files.delete(file);
+            saved = null;
         }
         savedMap = saved;
         newestMap = saved;
@@ -67,29 +63,6 @@ public final class SavedMapFile {
         if (FeatureLevels.hasLevel6(map) && map.getEpoch() > (previous == null ? 0 : previous.getEpoch())) {
             newestMap = map;
             lastWrite = lastWrite.thenRunAsync(() -> writeMap(map), blockingExecutor);
-        }
-    }
-
-    /** The present members of such a shard may have lost their volumes too, and this node cannot know that. */
-    private void checkVolume(int nodeId, ClusterMap loggedMap, ClusterMap saved) {
-        for (Shard shard : saved.getShards()) {
-            int ancestorId = shard.id();
-            while (ancestorId >= loggedMap.getShards().size()) {
-                ancestorId = saved.getShards().get(ancestorId).parentId();
-            }
-            Member former = loggedMap.getShards().get(ancestorId).findMember(nodeId);
-            Member current = shard.findMember(nodeId);
-            if (former != null
-                    && former.isServing()
-                    && (current == null || current.joinEpoch() != former.joinEpoch())) {
-                throw new IllegalArgumentException("the data directory is an old copy, from map epoch "
-                        + loggedMap.getEpoch() + ", and has shard " + shard.id()
-                        + ", which this node had given up by epoch "
-                        + saved.getEpoch()
-                        + ". If the other replicas are intact, start with an empty directory. Otherwise"
-                        + " read the copy with 'causalkv node --salvage' and 'causalkv accept-loss --source'. To return the"
-                        + " whole cluster to the old topology, delete " + file + " and its counterpart on every node");
-            }
         }
     }
 

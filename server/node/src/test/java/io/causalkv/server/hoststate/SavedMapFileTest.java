@@ -1,10 +1,8 @@
 package io.causalkv.server.hoststate;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.map.ClusterMap;
-import io.causalkv.core.map.Shard;
 import io.causalkv.topology.NodeAddress;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.Placement;
@@ -26,25 +24,6 @@ class SavedMapFileTest {
     Path directory;
 
     @Test
-    void refusesAVolumeWithAShardThatTheNodeHasGivenUpSince() throws IOException {
-        ClusterMap moved = FIRST_MAP.createSuccessor(FIRST_MAP.getShards().stream()
-                .map(shard -> new Shard(
-                        shard.id(),
-                        shard.parentId(),
-                        shard.rangeEpoch(),
-                        shard.members().stream()
-                                .filter(member -> member.nodeId() != 0)
-                                .toList()))
-                .toList());
-        openFile(null).saveMap(moved);
-
-        assertThatThrownBy(() -> openFile(FIRST_MAP))
-                .isInstanceOf(IllegalArgumentException.class)
-                .hasMessageContaining("--salvage");
-        assertThat(openFile(null).findMap().getEpoch()).isEqualTo(moved.getEpoch());
-    }
-
-    @Test
     void raisesNoFeatureLevelOfAnOldVolume() throws IOException {
         openFile(null).saveMap(FIRST_MAP.createSuccessor(FIRST_MAP.getShards()));
         assertThat(openFile(FIRST_MAP).findMap()).isNotNull();
@@ -56,6 +35,6 @@ class SavedMapFileTest {
     }
 
     private SavedMapFile openFile(ClusterMap loggedMap) throws IOException {
-        return new SavedMapFile(directory.resolve("marker"), 0, loggedMap, Runnable::run);
+        return new SavedMapFile(directory.resolve("marker"), loggedMap, Runnable::run);
     }
 }

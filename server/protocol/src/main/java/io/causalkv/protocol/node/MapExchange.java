@@ -6,6 +6,9 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.recovery.ConflictingDiskException;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Spreads cluster maps: a node that sees a higher epoch in any message fetches the map from the sender. */
@@ -16,6 +19,11 @@ public final class MapExchange {
     private @Nullable ChunkedMap chunkedMap;
     private int chunkedEpoch;
     private int maxObservedEpoch;
+    private @Nullable Consumer<OldCopyCheck> oldCopyVerifier;
+    /** Defers {@link #pendingMap}, which is its map. */
+    private @Nullable OldCopyCheck openCheck;
+
+    private boolean isPendingMapVerified;
 
     public MapExchange(LocalNode node) {
         this.node = node;
@@ -38,6 +46,8 @@ public final class MapExchange {
                 && (pendingMap == null || map.getEpoch() > pendingMap.getEpoch())) {
             MapCompatibility.checkFeatureLevel(map);
             pendingMap = map;
+            openCheck = null;
+            isPendingMapVerified = false;
             nextExchangeMicros = 0;
             node.commits().requestFlush();
         }
@@ -49,16 +59,54 @@ public final class MapExchange {
      */
     public boolean stagePendingMap() {
         ClusterMap map = pendingMap;
-        if (map != null) {
-            MapCompatibility.checkSuccession(node.id(), node.getMap(), map);
-            pendingMap = null;
-            node.commits().stageRecord(new PeerMessage.MapUpdate(map));
-            node.commits()
-                    .runAfterCommit(() -> node.reportEvent(
-                            NodeEvent.Type.MAP_INSTALLED,
-                            "epoch=" + node.getMap().getEpoch()));
+        if (map == null || openCheck != null) {
+            return false;
         }
-        return map != null;
+        MapCompatibility.checkSuccession(node.id(), node.getMap(), map);
+        if (oldCopyVerifier != null && !isPendingMapVerified) {
+            openCheck = OldCopyCheck.findCheck(node, map);
+            if (openCheck != null) {
+                oldCopyVerifier.accept(openCheck);
+                return false;
+            }
+        }
+        pendingMap = null;
+        node.commits().stageRecord(new PeerMessage.MapUpdate(map));
+        node.commits()
+                .runAfterCommit(() -> node.reportEvent(
+                        NodeEvent.Type.MAP_INSTALLED, "epoch=" + node.getMap().getEpoch()));
+        return true;
+    }
+
+    /** {@code verifier} must later pass each check to {@link #finishCheck}. Without one, no map is deferred. */
+    public void setOldCopyVerifier(Consumer<OldCopyCheck> verifier) {
+        oldCopyVerifier = verifier;
+    }
+
+    /**
+     * Releases the map of {@code check}, unless a newer one has replaced it.
+     *
+     * @throws ConflictingDiskException if there are {@code unreplacedShardIds}: the node must stop, and keep its data
+     */
+    @SuppressWarnings("ReferenceEquality")
+    public void finishCheck(OldCopyCheck check, Set<Integer> unreplacedShardIds) {
+        if (check != openCheck) {
+            return;
+        }
+        if (!unreplacedShardIds.isEmpty()) {
+            throw new ConflictingDiskException("the data directory is an old copy, from map epoch "
+                    + node.getMap().getEpoch() + ". The map of epoch "
+                    + check.map().getEpoch()
+                    + " would delete its shards " + unreplacedShardIds
+                    + ", of which no present replica has proved intact."
+                    + " If those replicas are only down, start this node again after them. Otherwise read the copy with"
+                    + " 'causalkv node --salvage' and 'causalkv accept-loss --source', or start with an empty directory. To"
+                    + " return the whole cluster to the old topology, stop all nodes, and delete the file *-map in each"
+                    + " state directory");
+        }
+        openCheck = null;
+        isPendingMapVerified = true;
+        node.commits().requestFlush();
     }
 
     /** Returns false if a message has named a higher epoch than that of the node's map. */
@@ -68,7 +116,10 @@ public final class MapExchange {
 
     public void observeEpoch(int senderId, int epoch) {
         maxObservedEpoch = Math.max(maxObservedEpoch, epoch);
-        if (epoch > node.getMap().getEpoch() && pendingMap == null && tryStartExchange()) {
+        boolean lacksMap = openCheck == null
+                ? pendingMap == null && epoch > node.getMap().getEpoch()
+                : epoch > openCheck.map().getEpoch();
+        if (lacksMap && tryStartExchange()) {
             node.sendMessage(senderId, new PeerMessage.MapRequest());
         }
     }

@@ -1,10 +1,10 @@
 package io.causalkv.protocol.recovery;
 
-/** The node must stop, because its disk would overwrite newer writes. The message tells the operator what to do. */
+/** The node must stop, because its disk would overwrite newer writes, or lose its last copies. The message tells the operator what to do. */
 public final class ConflictingDiskException extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
 
-    ConflictingDiskException(String message) {
+    public ConflictingDiskException(String message) {
         super(message);
     }
 }

@@ -68,7 +68,7 @@ final class MapTransition {
     /** Decides what becomes of this node's copy of {@code shard}, which is a shard of the new map. */
     void transferShard(Shard shard) {
         Member self = shard.findMember(nodeId);
-        int ancestorId = findAncestorId(shard);
+        int ancestorId = state.findAncestorId(newMap, shard);
         Member oldSelf =
                 state.isMapLogged() ? state.getMap().getShards().get(ancestorId).findMember(nodeId) : null;
         Replica old = state.findReplica(ancestorId);
@@ -120,15 +120,6 @@ final class MapTransition {
                             && ((hasWatermarks && stream.getDecidedThrough() != Watermarks.SEALED)
                                     || stream.findNextWrite(0) != null);
                 });
-    }
-
-    /** Returns the id of the shard that holds the keys of {@code shard} under the current map. */
-    private int findAncestorId(Shard shard) {
-        int shardId = shard.id();
-        while (shardId >= state.getMap().getShards().size()) {
-            shardId = newMap.getShards().get(shardId).parentId();
-        }
-        return shardId;
     }
 
     /** Makes the empty {@code replica} lack all ranges, and keep the writes of {@code old} until it has copied them. */
