@@ -1,16 +1,8 @@
-# One slow disk anywhere stops a rebooted site's Redis writes, with no node down
+# One slow disk anywhere stopped a rebooted site's Redis writes, with no node down
 
-**Open.** Found by an independent tester (a model). No fix has been tried. The test is `testing/known-bugs/run slow_disk_stops_rebooted_site`, which is expected to fail.
-
-**Kind** refusal.
-
-**Trigger** Of five sites, one has a disk that takes 300 ms for each write. It has no replica of the key. The only node of another site reboots.
-
-**Expected** `SET` without a token works within seconds.
-**Got** `ISOLATED`, "until the nodes {4} return", for all 45 s of retries, although node 4 runs. A `SET` with a token and a `GET` without one work.
-
-**Runs** 2 of 2. **Control** (no slow disk) 0 of 1.
-
-**Cause** (reasoned) `LeaseGrantorRecovery.java:214` waits for every capped origin, also one whose cap is rising and has passed the lost period.
-
-**Fix to try** Ignore the cap of a running origin once it is above `getMaxLostPosition()`.
+- **Found by:** an independent tester (a model).
+- **How it showed:** Of five sites, one had a disk that took 300 ms a write. The only node of another site rebooted, and refused `SET` without a token for all 45 s of retries.
+- **Cause:** `LeaseGrantorRecovery` waited until no origin had a cap, also one that was rising and had passed the lost period.
+- **Fix:** A cap counts only while it stands still, or is below the bound of the lost past. Its position alone does not suffice, because nodes without their disks can restart time below it.
+- **Cost:** None.
+- **Test:** `SiteSessionTest.writesAfterTheWholeSiteHasLostPowerWhileAnotherSiteHasASlowDisk`.

@@ -11,7 +11,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ProtocolNode;
-import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.security.Principal;
 import io.netty.buffer.Unpooled;
@@ -140,7 +139,7 @@ final class HttpRoutes {
             return completedFuture(createReadiness(diagnostics));
         }
         return new SiteSessionProbe(node)
-                .findRefusal(SiteSession.Access.WRITE)
+                .runHealthCheck()
                 .thenApplyAsync(
                         refusal -> refusal.isEmpty()
                                 ? createReadiness(diagnostics)

@@ -24,6 +24,12 @@ record SiteSessionProbe(NodeContext node) {
         return result;
     }
 
+    /** As {@link #findRefusal} for a write. The node then expects clients that move between sites. */
+    CompletableFuture<Optional<Refusal>> runHealthCheck() {
+        node.getEventLoop().execute(() -> node.getSiteSession().recordHealthCheck());
+        return findRefusal(Access.WRITE);
+    }
+
     CompletableFuture<SiteSessionState> fetchState() {
         CompletableFuture<Optional<Refusal>> read = findRefusal(Access.READ);
         CompletableFuture<Optional<Refusal>> write = findRefusal(Access.WRITE);

@@ -3,10 +3,14 @@ package io.causalkv.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -88,6 +94,79 @@ class SiteReadinessTest {
         }
     }
 
+    @Test
+    void refusesCommandsUnderAnOldFrontierAfterAHealthCheck() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createThreeSiteOptions())) {
+            NodeInfo backup = TestClusters.listNodes(cluster, "b").getFirst();
+            waitUntilReady(backup);
+
+            cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:a"), Fault.of(FaultAction.KILL, "site:c")));
+
+            try (var client = new RawClient(backup.respPort())) {
+                await().atMost(TIMEOUT)
+                        .until(() -> client.runCommand("GET", "key").contains("balancer has moved"));
+            }
+        }
+    }
+
+    /** The sites are HTTP servers that reply with their names. */
+    @Test
+    void leavesThreeSecondsBetweenTwoSites(@TempDir Path directory) throws Exception {
+        var isHomeReady = new AtomicBoolean(true);
+        HttpServer home = startMockSite("home", isHomeReady);
+        HttpServer backup = startMockSite("backup", new AtomicBoolean(true));
+        try (TestProgram proxy = startProxy(directory, formatServer(home), formatServer(backup))) {
+            await().atMost(TIMEOUT).until(() -> fetchSiteName(proxy).equals("home"));
+
+            assertThat(measureMove(proxy, "home", "backup", () -> isHomeReady.set(false)))
+                    .isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+            assertThat(measureMove(proxy, "backup", "home", () -> isHomeReady.set(true)))
+                    .isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+        } finally {
+            home.stop(0);
+            backup.stop(0);
+        }
+    }
+
+    /** Returns the time from the start of the last request that {@code oldName} answers to the first reply of {@code newName}. */
+    private static Duration measureMove(TestProgram proxy, String oldName, String newName, Runnable cause) {
+        var lastStartNanos = new AtomicLong(System.nanoTime());
+        cause.run();
+        await().atMost(TIMEOUT).until(() -> {
+            long startNanos = System.nanoTime();
+            String name = fetchSiteName(proxy);
+            if (name.equals(oldName)) {
+                lastStartNanos.set(startNanos);
+            }
+            return name.equals(newName);
+        });
+        return Duration.ofNanos(System.nanoTime() - lastStartNanos.get());
+    }
+
+    private static HttpServer startMockSite(String name, AtomicBoolean isReady) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            exchange.getResponseHeaders().add("site", name);
+            exchange.sendResponseHeaders(isReady.get() ? 200 : 503, -1);
+            exchange.close();
+        });
+        server.start();
+        return server;
+    }
+
+    /** Returns an empty name if the proxy has closed the connection. */
+    private static String fetchSiteName(TestProgram proxy) throws Exception {
+        try {
+            return fetchPath(proxy.port(), "/").headers().firstValue("site").orElseThrow();
+        } catch (IOException _) {
+            return "";
+        }
+    }
+
+    private static String formatServer(HttpServer mock) {
+        return "  server mock 127.0.0.1:" + mock.getAddress().getPort();
+    }
+
     /** Starts the shipped configuration with two servers, and a fortieth of its connections. */
     private static TestProgram startProxy(Path directory, String localServer, String backupServer) throws Exception {
         String configuration = Pattern.compile("(?<=maxconn )[0-9]+")
@@ -111,9 +190,13 @@ class SiteReadinessTest {
     }
 
     private static HttpResponse<String> fetchPath(NodeInfo node, String path) throws Exception {
+        return fetchPath(node.httpPort(), path);
+    }
+
+    private static HttpResponse<String> fetchPath(int port, String path) throws Exception {
         try (HttpClient client = HttpClient.newHttpClient()) {
             return client.send(
-                    HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + node.httpPort() + path))
+                    HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
                             .build(),
                     HttpResponse.BodyHandlers.ofString());
         }

@@ -50,8 +50,10 @@ final class LeaseGrantorRecovery {
 
     private long removedLeasesEndMicros;
     private long nextRequestMicros;
-    /** The origins that have had a cap ever since the frontier's timestamp passed the lost past; null before that. */
+    /** The origins whose streams have stood still ever since the frontier's timestamp passed the lost past; null before that. */
     private @Nullable NodeSet cappedOrigins;
+    /** The frontier from which {@code cappedOrigins} began. */
+    private Context firstFrontier = Context.EMPTY;
     /** By when the gaps of the last of those origins will normally have closed. */
     private long gapsDueMicros = Long.MIN_VALUE;
 
@@ -203,8 +205,8 @@ final class LeaseGrantorRecovery {
     }
 
     /**
-     * Any cap leaves its origin uncovered, whatever its position: nodes that all start without their disks can take a
-     * time below the positions on those disks. A gap may hide a write that only a lost dot named.
+     * A cap that stands still leaves its origin uncovered, whatever its position: nodes that all start without their disks
+     * can take a time below the positions on those disks. The cap of a slow node rises past the lost past. A gap may hide a write that only a lost dot named.
      */
     private boolean isPastCoveredByFrontier() {
         Context frontier = environment.frontier().getLimits();
@@ -213,7 +215,12 @@ final class LeaseGrantorRecovery {
             cappedOrigins = null;
             return false;
         }
-        NodeSet capped = frontier.getCappedOrigins();
+        if (cappedOrigins == null) {
+            firstFrontier = frontier;
+        }
+        NodeSet capped = NodeSet.of(frontier.getCappedOrigins().stream()
+                .filter(id -> frontier.getLimit(id) <= Math.max(firstFrontier.getLimit(id), maxLostPosition))
+                .toArray());
         if (cappedOrigins != null && !cappedOrigins.isEmpty() && !cappedOrigins.intersects(capped)) {
             gapsDueMicros = node.getMonotonicMicros() + environment.getLeaseMicros();
         }

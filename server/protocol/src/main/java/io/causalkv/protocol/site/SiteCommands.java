@@ -74,7 +74,13 @@ final class SiteCommands {
     @Nullable
     Context findPast(Access access, long minReportNumber) {
         usedAtMicros = node.getMonotonicMicros();
-        return holder == null ? null : holder.findPast(access, minReportNumber);
+        Context past = holder == null ? null : holder.findPast(access, minReportNumber);
+        MovingClients movingClients = environment.movingClients();
+        if (past == null || !movingClients.isActive()) {
+            return past;
+        }
+        SiteFrontier frontier = environment.frontier();
+        return movingClients.mayStartCommand() ? frontier.addGapDots(past).uniteWith(frontier.getLimits()) : null;
     }
 
     private boolean isShared(Context context, long versionFloor) {
@@ -100,7 +106,7 @@ final class SiteCommands {
                 ? FloorDot.addFloor(context, versionFloor)
                 : context;
         long minPosition = hasLevel6 ? 0 : versionFloor;
-        if (isShared(added, minPosition)) {
+        if (isShared(added, minPosition) && environment.movingClients().mayAnswer(context)) {
             listener.handleOutcome(null);
             return;
         }
@@ -193,7 +199,9 @@ final class SiteCommands {
                 .filter(dot -> environment.frontier().isPending(dot)
                         && !current.getPast().listsDot(dot))
                 .toList();
-        if (addedDots.size() > countFreeDots() || result.versionFloor > frontier.getTimestamp()) {
+        if (addedDots.size() > countFreeDots()
+                || !environment.movingClients().mayAnswer(result.context)
+                || result.versionFloor > frontier.getTimestamp()) {
             uncoveredResults.add(result);
             return;
         }
@@ -235,10 +243,13 @@ final class SiteCommands {
     private void finishWaiters(Queue<PastWaiter> waiters, PastHolder current) {
         while (!waiters.isEmpty()) {
             boolean hasPast = current.hasPast(waiters.element().access, waiters.element().minReportNumber);
-            if (!hasPast && node.getMonotonicMicros() < computeDeadline(waiters.element(), current)) {
+            if (hasPast && environment.movingClients().mayStartCommand()) {
+                waiters.remove().listener.handleOutcome(null);
+            } else if (node.getMonotonicMicros() >= computeDeadline(waiters.element(), current)) {
+                waiters.remove().listener.handleOutcome(hasPast ? refuseWithOldFrontier() : refuseWithoutMajority());
+            } else {
                 break;
             }
-            waiters.remove().listener.handleOutcome(hasPast ? null : refuseWithoutMajority());
         }
     }
 
@@ -247,6 +258,14 @@ final class SiteCommands {
         return Math.max(
                 Math.min(current.getMajorityMissingSinceMicros(waiter.access), waiter.startMicros) + getWaitMicros(),
                 waiter.startMicros + environment.getResendIntervalMicros());
+    }
+
+    private Refusal refuseWithOldFrontier() {
+        return new Refusal(
+                ErrorCode.ISOLATED,
+                "the frontier of node " + node.id() + " has stopped, so it may lack the writes of a client that a load"
+                        + " balancer has moved from another site; a session with a token does not need it",
+                false);
     }
 
     private Refusal refuseWithoutMajority() {

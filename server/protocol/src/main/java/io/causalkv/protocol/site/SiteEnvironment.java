@@ -23,6 +23,7 @@ record SiteEnvironment(
         MapExchange maps,
         PastRecords records,
         CopyRegistry copies,
+        MovingClients movingClients,
         AtomicLong nextReportNumber,
         Queue<PeerMessage.SiteSession> localMessages,
         Runnable localDelivery) {

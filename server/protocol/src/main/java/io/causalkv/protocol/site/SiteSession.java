@@ -71,12 +71,14 @@ public final class SiteSession {
         stamper = new ContextStamper(node.state());
         copies = new CopyRegistry(node);
         records = new PastRecords(node, verifier, tracker, copies);
+        var frontier = new SiteFrontier(node, tracker, compactor, coverage);
         environment = new SiteEnvironment(
                 node,
-                new SiteFrontier(node, tracker, compactor, coverage),
+                frontier,
                 maps,
                 records,
                 copies,
+                new MovingClients(node, frontier),
                 new AtomicLong(1),
                 new ArrayDeque<>(),
                 this::deliverLocalMessages);
@@ -92,6 +94,11 @@ public final class SiteSession {
     /** Call before the node starts. */
     public void setMirror(SiteContextMirror mirror) {
         records.setMirror(mirror);
+    }
+
+    /** Call for each health check of a load balancer, which may move the node's clients between sites. See {@link MovingClients}. */
+    public void recordHealthCheck() {
+        environment.movingClients().recordHealthCheck();
     }
 
     /** Returns the {@code minReportNumber} for the commands that have arrived so far. */

@@ -36,11 +36,13 @@ import io.causalkv.simulator.scenario.Fault.ClockSkew;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Fault.SlowDisk;
 import io.causalkv.simulator.scenario.MapGenerator;
 import io.causalkv.simulator.scenario.ScenarioGenerator;
 import io.causalkv.simulator.scenario.ScenarioKind;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.ScriptedCluster;
+import io.causalkv.simulator.support.SiteCommandRunner;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.change.ChangeStepper;
 import io.causalkv.topology.change.LeaseGrantorChanges;
@@ -50,7 +52,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,8 +69,7 @@ class SiteSessionTest {
     private static final Key LISTING = ScriptedCluster.getKeys(1).getFirst();
 
     private ScriptedCluster cluster;
-    private CheckedSiteSession session;
-    private SimulatedClient client;
+    private SiteCommandRunner commands;
     private int[] siteNodeIds;
     /** For each message of the session that has been sent, an action that delivers it. */
     private final List<Runnable> deliveries = new ArrayList<>();
@@ -106,7 +106,7 @@ class SiteSessionTest {
         cluster.runFor(10 * SECOND);
 
         assertThat(putValue(SECOND_NODE, LISTING)).isPresent();
-        Optional<SessionState> state = runCommand(
+        Optional<SessionState> state = commands.runCommand(
                 SECOND_NODE, Access.WRITE, (checked, callback) -> callback.handleSuccess(checked.getState()));
         assertThat(state.orElseThrow().getVersionFloor()).isEqualTo(versionFloor);
         assertThat(state.orElseThrow().getContext().getDots()).allMatch(dot -> dot.origin() < FIRST_NODE);
@@ -355,6 +355,20 @@ class SiteSessionTest {
         assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {300, 900})
+    void writesAfterTheWholeSiteHasLostPowerWhileAnotherSiteHasASlowDisk(int diskMillis) {
+        startSite(1);
+        Version written = putValue(FIRST_NODE, LISTING).orElseThrow();
+        cluster.injectFault(new SlowDisk(diskMillis * MILLISECOND, diskMillis * MILLISECOND), 90 * SECOND, 2);
+        cluster.runFor(10 * SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, FIRST_NODE);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(getVersion(FIRST_NODE, LISTING)).contains(written);
+        assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
+    }
+
     /** Node 4 keeps the gap of node 1 open, and with it the bound. That of nodes 0 and 1 in shard 0 leaves skipped ranges. */
     @Test
     void readsUnderABoundFromAShardWhoseMembersRebootedWithTheSite() {
@@ -586,7 +600,7 @@ class SiteSessionTest {
         cluster.injectFault(NodeAction.KILL, 3 * SECOND, 0);
         cluster.runFor(3 * SECOND);
         for (int index = 0; index < 400; index++) {
-            startCommand(
+            commands.startCommand(
                     FIRST_NODE,
                     Access.WRITE,
                     (CheckedSession checked, Callback<Version> callback) -> checked.putValue(LISTING, 0, callback));
@@ -817,7 +831,7 @@ class SiteSessionTest {
         for (int index = 0; index < 200; index++) {
             for (int count = index < 100 ? 1 : 20; count > 0; count--) {
                 Key key = keys.get((index + count) % keys.size());
-                this.<Version>startCommand(
+                commands.<Version>startCommand(
                         FIRST_NODE + index % 2,
                         Access.WRITE,
                         (checked, callback) -> checked.putValue(key, 0, callback));
@@ -920,13 +934,16 @@ class SiteSessionTest {
                 return request;
             }
         });
-        session = new CheckedSiteSession(
+        var session = new CheckedSiteSession(
                 cluster.getCluster(),
                 cluster.testbed.ledger(),
                 OperationListener.NONE,
                 cluster.testbed.faults(),
                 SITE.id());
-        client = new SimulatedClient(cluster.getCluster(), SITE, EngineConfig.DEFAULT.withRebindEnabled(false));
+        commands = new SiteCommandRunner(
+                cluster,
+                session,
+                new SimulatedClient(cluster.getCluster(), SITE, EngineConfig.DEFAULT.withRebindEnabled(false)));
     }
 
     private void cutSessionMessages(Direction direction, long durationMicros, int... nodeIds) {
@@ -943,7 +960,7 @@ class SiteSessionTest {
     }
 
     private Optional<Version> putValue(int nodeId, Key key) {
-        return runCommand(nodeId, Access.WRITE, (checked, callback) -> checked.putValue(key, 0, callback));
+        return commands.runCommand(nodeId, Access.WRITE, (checked, callback) -> checked.putValue(key, 0, callback));
     }
 
     private Optional<Version> getVersion(int nodeId, Key key) {
@@ -951,36 +968,6 @@ class SiteSessionTest {
     }
 
     private Optional<ReadResult> getValue(int nodeId, Key key) {
-        return runCommand(nodeId, Access.READ, (checked, callback) -> checked.getValue(key, callback));
-    }
-
-    /** Returns the result, or nothing if the command got an error. */
-    private <T> Optional<T> runCommand(int nodeId, Access access, BiConsumer<CheckedSession, Callback<T>> operation) {
-        List<Optional<T>> answers = startCommand(nodeId, access, operation);
-        cluster.runUntil(() -> !answers.isEmpty(), 20 * SECOND);
-        return answers.getFirst();
-    }
-
-    /** Returns a list to which the answer will be added. */
-    private <T> List<Optional<T>> startCommand(
-            int nodeId, Access access, BiConsumer<CheckedSession, Callback<T>> operation) {
-        var results = new ArrayList<T>();
-        var answers = new ArrayList<Optional<T>>();
-        session.runCommand(
-                cluster.getNode(nodeId),
-                client,
-                6 * SECOND,
-                () -> new CheckedSiteSession.Operation(
-                        access,
-                        (checked, onDone) -> operation.accept(
-                                checked,
-                                Callback.of(
-                                        result -> {
-                                            results.add(result);
-                                            onDone.run();
-                                        },
-                                        _ -> onDone.run()))),
-                refusal -> answers.add(refusal == null ? results.stream().findFirst() : Optional.empty()));
-        return answers;
+        return commands.runCommand(nodeId, Access.READ, (checked, callback) -> checked.getValue(key, callback));
     }
 }
