@@ -34,4 +34,5 @@ HAProxy has no fetch for "uses its backup servers". `be_conn_free` is -1 if any 
 ## What remains
 
 - [A dependency that was unreachable when it was read](bugs/move_drops_stranded_dependency.md).
+- The version floor of failed writes stays at the first site, so such a write can still replace a later transaction at the next.
 - Two balancers that use different sites at the same time give two sessions.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param position apart from {@code scan}, each write up to it has been delivered, or a newer version of its key has been or
  *     has a higher position
  * @param retention that under which a replica last found the cursor to be valid
- * @param acceptedThrough identifies the shard's last accepted loss, or is 0
+ * @param acceptedThrough identifies the shard's last accepted loss or return of lost writes, or is 0
  */
 public record ShardCursor(
         long position,

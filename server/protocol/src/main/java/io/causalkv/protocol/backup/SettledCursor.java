@@ -58,7 +58,7 @@ public record SettledCursor(
 
     private static long findResetPosition(DurableState state, Replica replica) {
         ShardLoss loss = replica.getLoss();
-        long lossPosition = Math.max(Math.max(loss.recordedThrough(), loss.acceptedThrough()), loss.offeredAtMicros());
+        long lossPosition = Math.max(loss.recordedThrough(), loss.getLastMergeMicros());
         return state.getHolds().getIngestions().getHolds().stream()
                 .mapToLong(PurgeHold::maxTimestamp)
                 .reduce(Math.max(lossPosition, state.getClockEpochMicros()), Math::max);

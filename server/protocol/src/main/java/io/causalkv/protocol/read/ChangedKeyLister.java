@@ -70,7 +70,7 @@ final class ChangedKeyLister {
     void openCursor(FeedRetention retention) {
         ChangeRing.Mark mark = ring.createMark(computePosition(node, replica));
         var cursor = new ShardCursor(
-                mark.position(), retention, replica.getLoss().acceptedThrough(), null, createHint(mark, 0, 0));
+                mark.position(), retention, replica.getLoss().getLastMergeMicros(), null, createHint(mark, 0, 0));
         callback.accept(new KeyPage(List.of(), cursor, true));
     }
 

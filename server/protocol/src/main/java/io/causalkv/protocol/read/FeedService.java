@@ -131,9 +131,10 @@ public final class FeedService {
         }
 
         private @Nullable Refusal checkCursor(Replica replica, ShardCursor cursor) {
-            long acceptedThrough = replica.getLoss().acceptedThrough();
-            if (acceptedThrough > cursor.acceptedThrough()) {
-                return refuseAsExpired("an operator has accepted a loss of writes");
+            long lastMergeMicros = replica.getLoss().getLastMergeMicros();
+            if (lastMergeMicros > cursor.acceptedThrough()) {
+                return refuseAsExpired(
+                        "an operator has accepted a loss of writes, or a replica has returned lost ones");
             }
             FeedRetention retention = getRetention();
             boolean hasDecreased = retention.generation() != cursor.retention().generation();
@@ -148,7 +149,7 @@ public final class FeedService {
                                 : "it had a retention of " + retainedMicros / 1_000_000 + " s"));
             }
             // A write up to the position that settled here later could replace what this replica delivers now.
-            return acceptedThrough < cursor.acceptedThrough() || replica.getSettledThrough() < cursor.position()
+            return lastMergeMicros < cursor.acceptedThrough() || replica.getSettledThrough() < cursor.position()
                     ? refuseAsBehind("has not reached the cursor")
                     : null;
         }

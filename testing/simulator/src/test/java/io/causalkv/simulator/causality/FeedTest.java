@@ -205,6 +205,41 @@ class FeedTest {
                         Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DATA_LOST));
     }
 
+    /** Node 0 returns from an image, with clocks behind. Node 1 later offers the write that only it has, which is in no stream. */
+    @Test
+    void expiresACursorThatHasPassedTheWritesThatAForkReturns() {
+        openFeed(600, ProtocolConfig.DEFAULT);
+        cluster.getNode(2).cutPower();
+        cluster.runFor(SECOND);
+        cluster.getNode(0).takeBackup();
+        cluster.runFor(19 * SECOND);
+        Version lost = cluster.openSession(0).putValue(keys.getFirst());
+        cluster.runFor(SECOND);
+        List.of(3, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).cutPower());
+        cluster.injectFault(new Fault.ClockSkew(-20 * SECOND), 300 * SECOND, 0, 2, 3, 4, 5);
+        cluster.injectFault(Fault.NodeAction.KILL, 35 * SECOND, 1);
+        cluster.injectFault(Fault.NodeAction.OLD_DISK, SECOND, 0);
+        cluster.runFor(SECOND);
+        List.of(2, 3, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        for (int second = 0; second < 60; second++) {
+            cluster.runFor(SECOND);
+            consumer = cluster.openSession(0).checked;
+            if (readOutcome() instanceof FeedPage page) {
+                assertThat(page.changes()).isEmpty();
+                cursor = page.cursor();
+            }
+        }
+
+        assertThat(readOutcome())
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FEED_EXPIRED));
+
+        cursor = (FeedCursor)
+                this.<FeedCursor>awaitOutcome(callback -> consumer.openFeed("k", FeedStart.FULL_COPY, callback));
+        readAllChanges();
+        assertThat(mirror.get(keys.getFirst()).version()).isEqualTo(lost);
+    }
+
     private void openFeed(long retentionSeconds, ProtocolConfig config) {
         cluster = ScriptedCluster.startCluster(setRetention(ScriptedCluster.MAP, retentionSeconds), config);
         consumer = cluster.openSession(0).checked;

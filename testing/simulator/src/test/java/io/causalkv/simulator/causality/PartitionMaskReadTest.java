@@ -25,6 +25,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.Request.ReadMode;
 import io.causalkv.core.wire.Request.ScanMode;
 import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.HashCluster;
@@ -112,6 +113,22 @@ final class PartitionMaskReadTest {
 
         TransactionCluster.assertRefusal(
                 hash.cluster.sendRequest(2, new Request.Get(0, toField("a"), context, ReadMode.LATEST, true)),
+                ErrorCode.REPLICA_BEHIND);
+    }
+
+    @Test
+    void refusesFieldThatAnOutdatedExpiryMasks() {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "a"), getTime() + 5 * SECOND);
+        hash.cluster.runFor(SECOND);
+        hash.cluster.setDropFilter((senderId, receiverId, message) ->
+                receiverId == 2 && (senderId == 0 || (senderId == 1 && !(message instanceof PeerMessage.Append))));
+        context = hash.putFields(1, hash.deleteHash(0, context), "b");
+        hash.cluster.runFor(100 * MILLISECOND);
+        hash.cluster.injectFault(Fault.NodeAction.POWER_LOSS, 60 * SECOND, 0, 1);
+        hash.cluster.runFor(10 * SECOND);
+
+        TransactionCluster.assertRefusal(
+                hash.cluster.sendRequest(2, new Request.Get(0, toField("b"), context, ReadMode.LATEST, true)),
                 ErrorCode.REPLICA_BEHIND);
     }
 
