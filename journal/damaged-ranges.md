@@ -160,7 +160,7 @@ A repair needs free space for one table, usually 256 MiB at most. Rows that the 
 Each intact member then had deferred rows. One lacked positions of two origins, and the other lacked 1 µs of the third origin, so together they had every write.
 `MissingRows.findCommonRanges` compares one side's floors with all of the other's bounds, including those of origins in which the other lacks nothing, and so each refused to supply the other.
 
-Not built: skip those origins in that comparison. By reading, `accept-loss` merges the rows and loses none.
+It now [skips those origins](bugs/deferred_rows_wait_for_each_other.md).
 
 ## An old disk and a dropped origin
 

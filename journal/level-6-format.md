@@ -53,7 +53,6 @@ These fixes of stale reads and refusals are designs, and the last column is reas
 | a snapshot of a process's memory | yes | the echo of a heartbeat is a tag of a replica's status |
 | reused cluster time | yes | a stamp's third field is one more cap without effect (`ProvenanceCodec`). Clients of 0.4.0 must keep it, which needs a test |
 | an image beside a second lost copy | no: the reboot counts as a loss of the existing kind | |
-| the deadlock of deferred rows | no: only `MissingRows.findCommonRanges` changes | |
 | the simulator's untraced failures | not known | |
 | gaps that close for each stream | yes | a shard's `closedThrough` is a range with a new last byte. The origin's field stays the minimum |
 | the limit that marked a rollback | yes | a new last byte of a range, followed by that limit |
