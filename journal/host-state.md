@@ -69,7 +69,7 @@ The original must hear from a node that has heard the clone. All options but the
 
 A start that its host does not confirm takes a higher number. The process logs its own number only after the registrars have, so a crash in between repeats the check.
 
-## Why three cases of the fault model are not fixed
+## Why two cases of the fault model are not fixed
 
 Each needs a copy of a machine that nobody has declared, and `node --restored` closes each. The verdicts are reasoned; the tests named here show only that the states are equal.
 
@@ -77,15 +77,6 @@ Each needs a copy of a machine that nobody has declared, and `node --restored` c
 | --- | --- | --- |
 | the clone of a container, in a cluster of under six groups | For the original: a restart beside failed nodes (`ClonedContainerTest.keepsTheSiteContextIfNoCloneHasRun`). For the clone: a volume that has moved | The lease above refuses each rebooted site for W. Release 0.3.0 refused this read only because it refused the required one too |
 | a snapshot of memory that is under 1 s old | A pause of that length, as a garbage collection causes. Where no other node runs, a pause of any length (`UndetectedImageTest.servesTheSameLimitsAfterAPauseWithoutAHandoff`) | A round trip before each heartbeat would expose it to running peers, but delay all visibility by that round trip. This half is a trade, not an impossibility |
-| a token from a lost period whose skipped range was evicted | Any idle session whose token is older than the oldest range that the table still has | See below |
-
-The table of skipped ranges travels with the frontier, so it must be bounded. Once it has forgotten a range, a token from inside that range looks like every other old token.
-
-- **Refuse all tokens below the oldest range.** Two groups that reboot add a range for each of their replicas that shares a shard with another, which at 1,008 nodes should fill the table. Every idle session would then get `DATA_LOST` for good, with nothing lost.
-- **Merge the oldest ranges into their hull.** The same, for all tokens between them.
-- **Keep each shard's ranges at its replicas only.** Any other node would compact the token's evidence away before it reaches them.
-- **Both together: a hull that only blocks the compaction of a token, and exact ranges on the replicas' disks.** An independent review proposed this, and it may work. It was not built: it changes the
-  frontier and the log for an execution that needs two destroyed copies and then 256 ranges.
 
 ## `node --restored`
 
@@ -107,7 +98,7 @@ Start such a node with `node --restored`. Otherwise the sessions that depend on 
 | --- | --- | --- |
 | two disks are lost while the third replica is cut off | sessions that depend on a lost write; all, once it hears of the loss | other sessions until then, as in an outage of those two |
 | an operator accepts a loss | sessions that started before it | later sessions, Redis connections without a token, and Java clients of 0.3.0. A delete whose copies are all lost or damaged is such a write |
-| one holder is an undeclared image, and the other is one too, loses its disk or is replaced | sessions whose tokens are from the lost period, with `DATA_LOST`, or `REPLICA_BEHIND` if no node knows their time origin | other sessions. No loss is reported, since the nodes see only reboots and at most one failed disk. Also those sessions, where their tokens are no evidence: below feature level 5, once 256 later [skipped ranges](../docs/frontier.md#gaps) exist, or if cluster time has restarted below the write and a returning node brings back the lost period's time origin or a part of its writes |
+| one holder is an undeclared image, and the other is one too, loses its disk or is replaced | sessions whose tokens are from the lost period, with `DATA_LOST`, or `REPLICA_BEHIND` if no node knows their time origin | other sessions. No loss is reported, since the nodes see only reboots and at most one failed disk. Also those sessions, where their tokens are no evidence: below feature level 5, at level 5 once 256 later [skipped ranges](../docs/frontier.md#gaps) exist, or if cluster time has restarted below the write and a returning node brings back the lost period's time origin or a part of its writes |
 | a process continues from a snapshot of its memory | sessions that depend on the lost period, if a running node [exposes it](../docs/frontier.md#pauses) | those sessions, if none does, if the snapshot is under 1 s old, or if the node's clocks were restored too and reach the session's time before it hears a peer |
 | a clone of both directories runs elsewhere, no running node has its streams or its copy number, and the untouched original starts without a reboot | sessions whose tokens depend on the clone | Redis connections without a token at its site, since the nodes see only a restart |
 

@@ -29,6 +29,7 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | a site's version floor | a dot with the origin 65,535 and the locator `7fff9d41c7e20804` in a site's past (`FloorDot`) | a transaction wins over the failed writes of the site's other connections |
 | a version floor below the context | a negative floor field in a token of format 2, also at level 5, since release 0.4.0 ignores it | [a transaction wins over its session's failed writes](bugs/token_drops_version_floor.md) |
 | promised ballot | the tag 20 of a replica's status | an idle leader learns that it was deposed |
+| retained skipped ranges | the last byte 4 of a range, its range epoch, and the flags 1 (without limits) and 2 (hull). An envelope of rows can have a base version | [no range is forgotten](bugs/evicted_skipped_range_reads_stale.md) |
 | table files | RocksDB's format 6, and the empty file `store/level-6` | checksums cover the footer, the file and the offset |
 | saved map | `cluster-ID-node-N-map` in the state directory: the map and its CRC-32C | the topology survives the loss of all volumes |
 
@@ -47,7 +48,6 @@ These fixes of stale reads and refusals are designs, and the last column is reas
 | fix | needs a format | how level 6 can add it |
 | --- | --- | --- |
 | a move of Redis clients between sites | no, if a new connection only waits for the frontier | the time of a site's departure would be a new `SiteSessionMessage` type |
-| more than 256 skipped ranges | yes | the hull is a new value of a range's last byte (`GapFields`), and a replica's exact ranges are a new log record type |
 | automatic replacement of a last copy | yes | the incarnation that a peer last heard is a tag of a replica's status |
 | a lost requirement | not known: its fix has no design | a new log record type |
 | a snapshot of a process's memory | yes | the echo of a heartbeat is a tag of a replica's status |

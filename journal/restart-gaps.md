@@ -157,4 +157,4 @@ If cluster time has restarted below the lost period, the gap ends below entries 
 When all members have merged their entries (`GapMerge`), the gap closes, and the lost writes are back.
 
 They may not be if another member has lost its copy, or has rebooted too (`RebootFlag`). Its answer verifies nothing, so the stream resumes with a gap. The table keeps the positions that no member has received or fenced as **skipped ranges**
-(`SkippedRanges`; the latest 256). A token with a dot or an unverified limit in one keeps that position as a shard dot, and gets `DATA_LOST` for the shard's keys that have not been rewritten (`LostWriteCheck`).
+(`SkippedRanges`; [bounded for each stream](bugs/evicted_skipped_range_reads_stale.md)). A token with a dot or an unverified limit in one keeps that position as a shard dot, and gets `DATA_LOST` for the shard's keys that have not been rewritten (`LostWriteCheck`).

@@ -42,7 +42,7 @@ final class SkippedRanges {
                         // Nor is a shard dot up to the frontier's limit, which an earlier gap can have added.
                         long limit = node.state().getFrontier().getLimit(member.nodeId());
                         long maxLimit = limit < gap.end() ? Math.max(received, limit) : received;
-                        ranges.add(createRange(member.nodeId(), replica.getShard(), received, maxLimit, gap, true));
+                        ranges.add(createRange(copies, member.nodeId(), received, maxLimit, gap, true));
                     }
                 }
             }
@@ -73,17 +73,15 @@ final class SkippedRanges {
                         .flatMap(status -> status.streams().stream())
                         .anyMatch(other -> other.origin() != origin
                                 && other.gaps().stream().anyMatch(StreamGap::followsReboot))
-                || table.getSkippedRanges().stream()
+                || GapTable.selectEndingAbove(table.getSkippedRanges(), stream.getGaplessComplete()).stream()
                         .anyMatch(entry -> entry.origin() != origin
-                                && entry.range().end() > stream.getGaplessComplete()
                                 && copies.map()
                                         .isDescendant(shardId, entry.range().shardId()));
     }
 
     /** Returns the skipped ranges of {@code origin} without the entries of {@code gap}, which a volume that counted as lost has brought back. */
     static List<GapTable.OriginGaps> listShortenedRanges(GapTable table, int origin, int shardId, StreamGap gap) {
-        return table.getSkippedRanges().stream()
-                .filter(entry -> entry.origin() == origin)
+        return table.listSkippedRanges(origin).stream()
                 .map(GapTable.OriginRange::range)
                 .filter(range -> range.shardId() == shardId
                         && !range.hasUnverifiedLimits()
@@ -97,7 +95,8 @@ final class SkippedRanges {
                         false,
                         range.clockEpochMicros(),
                         range.rangeEpoch(),
-                        range.ignoresLimits()))
+                        range.ignoresLimits(),
+                        range.retention()))
                 .map(range -> new GapTable.OriginGaps(origin, 0, List.of(), List.of(range)))
                 .toList();
     }
@@ -166,8 +165,8 @@ final class SkippedRanges {
                 .filter(end -> end <= fenceLimit + node.config().maxClockAheadMicros())
                 .reduce(Math.max(start, fenceLimit), Math::max);
         return createRange(
+                copies,
                 origin,
-                copies.replica().getShard(),
                 start,
                 reportsLoss(copies, gap) ? gap.end() : Math.min(maxLimit, gap.end()),
                 gap,
@@ -189,7 +188,8 @@ final class SkippedRanges {
     }
 
     private static GapTable.OriginGaps createRange(
-            int origin, Shard shard, long start, long maxLimit, StreamGap gap, boolean ignoresLimits) {
+            LostCopies copies, int origin, long start, long maxLimit, StreamGap gap, boolean ignoresLimits) {
+        Shard shard = copies.replica().getShard();
         var range = new GapTable.Range(
                 shard.id(),
                 start,
@@ -198,7 +198,8 @@ final class SkippedRanges {
                 false,
                 gap.clockEpochMicros(),
                 shard.rangeEpoch(),
-                ignoresLimits);
+                ignoresLimits,
+                FeatureLevels.hasLevel6(copies.map()) ? GapTable.Retention.EXACT : GapTable.Retention.EVICTABLE);
         return new GapTable.OriginGaps(origin, 0, List.of(), List.of(range));
     }
 }

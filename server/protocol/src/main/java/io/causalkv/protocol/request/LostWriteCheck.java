@@ -48,9 +48,7 @@ final class LostWriteCheck {
         this.context = context;
         GapTable gaps = state.getGaps();
         boolean isCurrent = context.getProvenance().equals(current);
-        skippedEvidence = mayHaveSkippedPosition(context, gaps) || (!isCurrent && mayHaveSkippedOperand(context, gaps))
-                ? collectEvidence(gaps.getSkippedRanges(), this::findEvidence)
-                : List.of();
+        skippedEvidence = collectEvidence(selectCandidates(gaps, isCurrent), this::findEvidence);
         openEvidence = isCurrent || !gaps.getUnverifiedLimits().hasTimeRestart()
                 ? List.of()
                 : collectEvidence(gaps.getUnverifiedLimits().getOpenRanges(), this::findReusedTimeEvidence);
@@ -108,30 +106,36 @@ final class LostWriteCheck {
         };
     }
 
-    private static boolean mayHaveSkippedPosition(Context context, GapTable gaps) {
+    /** Returns the skipped ranges on which the context may depend. A large cluster has thousands, and nearly all are ruled out here. */
+    private List<OriginRange> selectCandidates(GapTable gaps, boolean isCurrent) {
         List<OriginRange> skipped = gaps.getSkippedRanges();
         if (skipped.isEmpty()) {
-            return false;
+            return skipped;
         }
         UnverifiedLimits unverified = gaps.getUnverifiedLimits();
-        long maxEnd = skipped.getLast().range().end();
-        for (int index = 0;
-                index < context.getDotCount() && context.getDot(index).position() < maxEnd;
-                index++) {
-            if (unverified.hasSkippedRange(context.getDot(index).origin())) {
-                return true;
-            }
+        if (unverified.mayContainLimit(context) || (!isCurrent && mayHaveSkippedOperand(unverified))) {
+            return skipped;
         }
-        return unverified.mayContainLimit(context);
+        long maxEnd = skipped.getLast().range().end();
+        return context.getDotCount() == 0 || context.getDot(0).position() >= maxEnd
+                ? List.of()
+                : context.getDots().stream()
+                        .filter(dot -> dot.position() < maxEnd)
+                        .map(Dot::origin)
+                        .distinct()
+                        .flatMap(origin -> gaps.listSkippedRanges(origin).stream())
+                        .toList();
     }
 
-    /** After a reboot every session has an outdated stamp, and nearly all are ruled out here. */
-    private static boolean mayHaveSkippedOperand(Context context, GapTable gaps) {
-        UnverifiedLimits unverified = gaps.getUnverifiedLimits();
-        List<Provenance.Operand> operands = context.getProvenance().operands();
-        return unverified.hasSkippedTimeRestart()
-                || (!operands.isEmpty()
-                        && operands.stream().anyMatch(operand -> unverified.mayContainLimit(operand.limits())));
+    /** If a stamp may be from the lost period of a range, that also holds for the later ranges of the same restart. */
+    private boolean mayHaveSkippedOperand(UnverifiedLimits unverified) {
+        return context.listOperands().stream()
+                .anyMatch(operand -> unverified.mayContainLimit(operand.limits())
+                        || unverified
+                                .listLastRestartRanges(Math.max(
+                                        operand.maxPosition(), operand.limits().getTimestamp()))
+                                .stream()
+                                .anyMatch(range -> mayBeFromLostPeriod(operand.stamp(), range)));
     }
 
     private static List<Evidence> collectEvidence(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.model.GapTable;
+import io.causalkv.protocol.model.GapTable.Retention;
 import io.causalkv.protocol.model.StreamGap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -29,8 +30,11 @@ class GapFieldsTest {
                 5,
                 List.of(new GapTable.Range(1, 10, 11, 20, false, 2), new GapTable.Range(1, 30, 31, 40, true, 2)),
                 List.of(
-                        new GapTable.Range(1, 11, 11, 20, false, 2, 7, false),
-                        new GapTable.Range(1, 31, 32, 40, false, 2, 7, true))));
+                        new GapTable.Range(1, 11, 11, 20, false, 2, 7, false, Retention.EVICTABLE),
+                        new GapTable.Range(1, 31, 32, 40, false, 2, 7, true, Retention.EVICTABLE),
+                        new GapTable.Range(1, 41, 41, 50, false, 2, 7, false, Retention.HULL),
+                        new GapTable.Range(1, 51, 52, 60, false, 2, 7, false, Retention.EXACT),
+                        new GapTable.Range(1, 61, 62, 70, false, 2, 7, true, Retention.EXACT))));
         ByteBuf buffer = Unpooled.buffer();
 
         GapFields.writeTable(buffer, expected);

@@ -3,6 +3,7 @@ package io.causalkv.protocol.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.context.Context;
+import io.causalkv.protocol.model.GapTable.Retention;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,14 +51,31 @@ class GapTableTest {
     }
 
     @Test
-    void dropsTheOldestSkippedRangeAndDoesNotAddItAgain() {
-        List<GapTable.OriginGaps> additions = IntStream.rangeClosed(0, GapTable.MAX_SKIPPED_RANGE_COUNT)
+    void dropsTheOldestEvictableRangeAndDoesNotAddItAgain() {
+        List<GapTable.OriginGaps> additions = IntStream.rangeClosed(0, SkippedRangeBounds.MAX_EVICTABLE_RANGE_COUNT)
                 .mapToObj(index -> createSkipped(index % 3, 20 + index))
                 .toList();
         GapTable table = GapTable.EMPTY.uniteWith(additions);
 
-        assertThat(table.getSkippedRanges()).hasSize(GapTable.MAX_SKIPPED_RANGE_COUNT);
+        assertThat(table.getSkippedRanges()).hasSize(SkippedRangeBounds.MAX_EVICTABLE_RANGE_COUNT);
         assertThat(table.getSkippedRanges().getFirst().range().end()).isEqualTo(21);
+        assertThat(additions).allMatch(table::includesGaps);
+    }
+
+    @Test
+    void mergesTheOldestRangesOfAStreamInAnyOrder() {
+        List<GapTable.OriginGaps> additions = IntStream.rangeClosed(1, SkippedRangeBounds.MAX_EXACT_RANGE_COUNT + 3)
+                .mapToObj(number -> new GapTable.Range(
+                        0, 100L * number, 100L * number + 5, 100L * number + 10, false, 1, 0, false, Retention.EXACT))
+                .map(range -> new GapTable.OriginGaps(0, 0, List.of(), List.of(range)))
+                .toList();
+        GapTable table = GapTable.EMPTY.uniteWith(additions);
+
+        assertThat(table.getSkippedRanges()).hasSize(SkippedRangeBounds.MAX_EXACT_RANGE_COUNT + 1);
+        assertThat(table.getSkippedRanges().getFirst().range())
+                .isEqualTo(new GapTable.Range(0, 100, 100, 310, false, 1, 0, false, Retention.HULL));
+        assertThat(GapTable.EMPTY.uniteWith(additions.reversed()).listOriginGaps())
+                .isEqualTo(table.listOriginGaps());
         assertThat(additions).allMatch(table::includesGaps);
     }
 
@@ -73,8 +91,8 @@ class GapTableTest {
 
     @Test
     void raisesTheRangeOfALostMemberAboveTheShardDotOfItsGap() {
-        var skipped =
-                new GapTable.OriginGaps(0, 0, List.of(), List.of(new GapTable.Range(0, 10, 10, 50, false, 1, 0, true)));
+        var skipped = new GapTable.OriginGaps(
+                0, 0, List.of(), List.of(new GapTable.Range(0, 10, 10, 50, false, 1, 0, true, Retention.EXACT)));
         var open = new GapTable.OriginGaps(0, 0, List.of(createRange(20)));
 
         for (List<GapTable.OriginGaps> additions : List.of(List.of(skipped, open), List.of(open, skipped))) {
@@ -83,7 +101,7 @@ class GapTableTest {
                             .getSkippedRanges()
                             .getFirst()
                             .range())
-                    .isEqualTo(new GapTable.Range(0, 10, 20, 50, false, 1, 0, true));
+                    .isEqualTo(new GapTable.Range(0, 10, 20, 50, false, 1, 0, true, Retention.EXACT));
         }
     }
 
