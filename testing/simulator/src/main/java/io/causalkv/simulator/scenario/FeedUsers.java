@@ -186,6 +186,7 @@ public final class FeedUsers {
             checker.applyPage(page);
             cursor = page.cursor();
             group.lastOutcome = List.of(cursor.partsByShardId(), page.failures());
+            page.failures().forEach(this::replaceRefusedSession);
             countPhases();
             if (random.drawChance(0.3)) {
                 savedCursor = cursor.toString();
@@ -219,11 +220,15 @@ public final class FeedUsers {
             }
         }
 
+        /** A session from before an accepted loss, or from the lost period of an image, gets DATA_LOST for good. */
+        private void replaceRefusedSession(Failure failure) {
+            session = failure.code() == ErrorCode.DATA_LOST ? createSession() : session;
+        }
+
         private void handleFailure(Failure failure) {
             group.lastOutcome = failure;
             if (failure.code() != ErrorCode.FEED_EXPIRED) {
-                // A session from before an accepted loss gets DATA_LOST for good.
-                session = failure.code() == ErrorCode.DATA_LOST ? createSession() : session;
+                replaceRefusedSession(failure);
                 scheduleRead();
             } else if (!mayExpire.getAsBoolean() && !hasPassedRetention()) {
                 throw new Violation(
