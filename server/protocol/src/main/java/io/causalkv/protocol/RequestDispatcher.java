@@ -93,7 +93,7 @@ final class RequestDispatcher {
         pendingImports = new PendingImports(node, partitionTombstones::isQuorumUnreachable);
         transactions = new TransactionService(node, consensus, readAdmission, writes, compactor);
         transactionRouter = new TransactionRouter(transactions, peers, this::serveRequest);
-        hashExpiryCheck = new HashExpiryCheck(node, parked, this::handleRequest, this::serveRequest);
+        hashExpiryCheck = new HashExpiryCheck(node, parked, readAdmission, this::handleRequest, this::serveRequest);
         consensus.setHandler(transactions);
     }
 

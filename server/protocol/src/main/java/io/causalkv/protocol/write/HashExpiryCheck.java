@@ -14,6 +14,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.read.MaskLookup;
+import io.causalkv.protocol.read.ReadAdmission;
 import io.causalkv.protocol.request.ParkedRequests;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.Replica;
@@ -27,11 +28,15 @@ import org.jspecify.annotations.Nullable;
  * <p>If the context of a put shows a pending expiry and no field, the origin first runs a transaction that ends the expiry of an
  * empty hash. The put stays a plain write, which depends on that transaction. A put that an expiry has already masked is refused,
  * so that its client takes a later version. So is a partition tombstone from before an expiry that has passed, which would revive
- * the fields that were written between the two. See journal/partition-mask.md.
+ * the fields that were written between the two. An origin that lacks the header leaves the write to another. See journal/partition-mask.md.
  */
 public final class HashExpiryCheck {
+    /** Within this many failure timeouts, a write reaches every live replica, unless all its copies are down. */
+    private static final int DELIVERY_TIMEOUT_COUNT = 3;
+
     private final LocalNode node;
     private final ParkedRequests parked;
+    private final ReadAdmission admission;
     private final BiConsumer<Request, Consumer<Reply>> clientService;
     private final BiConsumer<Request, Consumer<Reply>> writeService;
     private final LiveFieldFinder finder;
@@ -43,10 +48,12 @@ public final class HashExpiryCheck {
     public HashExpiryCheck(
             LocalNode node,
             ParkedRequests parked,
+            ReadAdmission admission,
             BiConsumer<Request, Consumer<Reply>> clientService,
             BiConsumer<Request, Consumer<Reply>> writeService) {
         this.node = node;
         this.parked = parked;
+        this.admission = admission;
         this.clientService = clientService;
         this.writeService = writeService;
         finder = new LiveFieldFinder(clientService);
@@ -126,9 +133,33 @@ public final class HashExpiryCheck {
             Replica replica = node.state().findReplicaByLocator(key.getLocator());
             if (replica == null) {
                 writeService.accept(write, onReply);
-            } else if (!awaitsBatch(replica) || !parked.tryPark(write, deadlineMicros, this)) {
-                MaskLookup.findMask(node, replica, key, write.context(), this::checkMask);
+            } else if (lacksRows(replica)) {
+                refuseAsBehind();
+            } else if (!awaitsBatch(replica)) {
+                long damageCount = node.state().getDamageCount();
+                MaskLookup.findMask(node, replica, key, write.context(), mask -> {
+                    if (node.state().getDamageCount() == damageCount) {
+                        checkMask(mask);
+                    } else {
+                        run();
+                    }
+                });
+            } else if (!parked.tryPark(write, deadlineMicros, this)) {
+                refuseAsBehind();
             }
+        }
+
+        /** Returns whether the header may be among the rows that the replica has yet to copy from another. */
+        private boolean lacksRows(Replica replica) {
+            return replica.getMissingRows().ranges().contains(key.getLocator())
+                    && !admission.isInLostRange(replica, key.getLocator());
+        }
+
+        private void refuseAsBehind() {
+            onReply.accept(Refusal.of(
+                            ErrorCode.REPLICA_BEHIND,
+                            "node " + node.id() + " may lack the expiry of the hash, which a write must check")
+                    .toReply(write));
         }
 
         /** Returns whether the context lists a batch of the partition, which may set an expiry, that is about to arrive. */
@@ -138,7 +169,8 @@ public final class HashExpiryCheck {
                 if (dot.isPartitionDot()
                         && dot.matchesLocator(key.getLocator())
                         && !replica.holdsDot(dot)
-                        && node.clock().getTimeMicros() - dot.position() < node.getTimeoutMicros()) {
+                        && node.clock().getTimeMicros() - dot.position()
+                                < DELIVERY_TIMEOUT_COUNT * node.getTimeoutMicros()) {
                     return true;
                 }
             }

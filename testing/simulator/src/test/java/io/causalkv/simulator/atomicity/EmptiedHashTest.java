@@ -11,11 +11,13 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.simulator.runtime.Counters;
 import io.causalkv.simulator.scenario.Fault;
@@ -168,6 +170,36 @@ final class EmptiedHashTest {
         context = hash.putFields(1, context, "new");
         hash.cluster.runFor(10 * SECOND);
         assertThat(hash.readHash(2, context)).containsExactly("new");
+    }
+
+    @Test
+    void originThatLacksThePartitionsRowsLeavesThePutToAnother() {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "old"), getTime() + 8 * SECOND);
+        hash.cluster.runFor(2 * SECOND);
+        hash.cluster.dropMessages(SECOND, 2, PeerMessage.ShardMessage.class);
+        hash.cluster.nodes.getNode(2).damageBlocks(LocatorRanges.FULL, Long.MAX_VALUE);
+        hash.cluster.nodes.getNode(2).discoverDamage();
+
+        assertPutIsLeftToNode1(hash.deleteField(2, context, "old"));
+    }
+
+    @Test
+    void originThatLacksTheSessionsExpiryLeavesThePutToAnother() {
+        Context context = hash.putFields(1, Context.EMPTY, "old");
+        assertThat(hash.cluster.getLatest(0, TransactionCluster.KEY)).isNull();
+        hash.cluster.setDropFilter((senderId, receiverId, _) -> senderId == 0 && receiverId == 2);
+        context = hash.setExpiry(context, getTime() + 8 * SECOND);
+
+        assertPutIsLeftToNode1(hash.deleteField(2, context, "old"));
+    }
+
+    private void assertPutIsLeftToNode1(Context context) {
+        Request.Write put = hash.createWrite(context, List.of("new"), List.of());
+        assertRefusal(hash.cluster.sendRequest(2, put), ErrorCode.REPLICA_BEHIND);
+        Context written = hash.cluster.sendWrite(1, put);
+        hash.cluster.runFor(10 * SECOND);
+
+        assertThat(hash.readHash(1, written)).containsExactly("new");
     }
 
     /** Neither delete sees the other, so the expiry stays. */
