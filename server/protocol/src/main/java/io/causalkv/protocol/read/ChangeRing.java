@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class ChangeRing {
     /** The heap of an entry and its key, besides the key's bytes. */
     private static final int ENTRY_BYTES = 80;
+
+    /** The number of consecutive entries that share a lowest position. */
+    private static final int CHUNK_SIZE = 64;
 
     record Change(Key key, long position) {}
 
@@ -46,6 +50,9 @@ final class ChangeRing {
 
     private final LinkedHashMap<WriteId, Long> positionsByPublishedWrite = new LinkedHashMap<>();
     private final Map<Integer, Long> publishedThroughByOrigin = new HashMap<>();
+
+    /** By the first offset of a chunk, the lowest position from there on. A chunk whose value equals that of the next is omitted. */
+    private final TreeMap<Long, Long> minPositionsByOffset = new TreeMap<>();
 
     private int headIndex;
     private long startOffset;
@@ -86,6 +93,12 @@ final class ChangeRing {
 
     Change getChange(long offset) {
         return Objects.requireNonNull(changes.get(headIndex + (int) (offset - startOffset)));
+    }
+
+    /** Returns a lower bound of the positions of the entries from {@code offset} on, which must be in the ring. */
+    long findMinPosition(long offset) {
+        Map.Entry<Long, Long> next = minPositionsByOffset.ceilingEntry(offset - offset % CHUNK_SIZE);
+        return next == null ? Long.MAX_VALUE : next.getValue();
     }
 
     void addRow(Row row) {
@@ -139,6 +152,11 @@ final class ChangeRing {
     }
 
     private void addChange(Change change) {
+        while (!minPositionsByOffset.isEmpty()
+                && minPositionsByOffset.lastEntry().getValue() >= change.position) {
+            minPositionsByOffset.pollLastEntry();
+        }
+        minPositionsByOffset.putIfAbsent(getEndOffset() - getEndOffset() % CHUNK_SIZE, change.position);
         changes.add(change);
         byteCount += ENTRY_BYTES + change.key.getEncoded().length;
         while (byteCount > maxBytes) {
@@ -150,6 +168,7 @@ final class ChangeRing {
         if (headIndex > changes.size() / 2) {
             changes.subList(0, headIndex).clear();
             headIndex = 0;
+            minPositionsByOffset.headMap(startOffset - CHUNK_SIZE).clear();
         }
     }
 }

@@ -107,10 +107,19 @@ final class ChangedKeyLister {
                 node.id(), ring.getId(), mark.offset(), mark.offset(), mark.position(), indexOffset, indexEndOffset);
     }
 
+    /** Returns the position from which another replica continues, if no remaining entry of the pass is below {@code minPosition}. */
+    private static long computeProgress(ShardCursor.Hint hint, long minPosition) {
+        return Math.min(hint.targetPosition(), minPosition - 1);
+    }
+
     private void readRing(ShardCursor requested, ShardCursor.Hint previous) {
         long endOffset = ring.getEndOffset();
         boolean hasReachedTarget = previous.ringOffset() >= previous.targetOffset();
-        ShardCursor cursor = requested.withHint(null, hasReachedTarget ? previous.targetPosition() : 0);
+        ShardCursor cursor = requested.withHint(
+                null,
+                hasReachedTarget
+                        ? previous.targetPosition()
+                        : computeProgress(previous, ring.findMinPosition(previous.ringOffset())));
         ShardCursor.Hint hint =
                 hasReachedTarget ? previous.withTarget(endOffset, computePosition(node, replica)) : previous;
         long lastOffset = Math.min(Math.min(endOffset, hint.targetOffset()), hint.ringOffset() + MAX_VISITED_COUNT);
@@ -152,11 +161,12 @@ final class ChangedKeyLister {
         node.host().store().readChangeIndex(query, page -> {
             ShardCursor afterPass = cursor.withHint(hint.withIndexOffset(hint.indexEndOffset()), hint.targetPosition());
             if (page != null) {
+                long position = computeProgress(hint, page.minPosition());
                 page.changes()
-                        .forEach(change ->
-                                addKey(change.key(), () -> cursor.withHint(hint.withIndexOffset(change.offset()), 0)));
+                        .forEach(change -> addKey(
+                                change.key(), () -> cursor.withHint(hint.withIndexOffset(change.offset()), position)));
                 ShardCursor.Hint next = hint.withIndexOffset(page.nextOffset());
-                finishPage(next.isInIndex() ? cursor.withHint(next, 0) : afterPass, false);
+                finishPage(next.isInIndex() ? cursor.withHint(next, position) : afterPass, false);
             } else if (request.lastResort()) {
                 var scan = new ShardCursor.Scan(Math.max(1, cursor.position()), Key.ofLocator("", 0));
                 scanShard(afterPass.withScan(scan), scan);

@@ -59,6 +59,11 @@ final class SimulatedChangeIndex {
                 changes.add(new VersionStore.IndexedChange(row.key(), offset));
             }
         }
-        return new VersionStore.ChangePage(changes, offset);
+        long minPosition = entries.stream()
+                .skip(query.startOffset())
+                .mapToLong(Row::position)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return new VersionStore.ChangePage(changes, offset, minPosition);
     }
 }

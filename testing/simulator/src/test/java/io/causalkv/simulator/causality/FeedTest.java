@@ -13,11 +13,15 @@ import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.FeedRetention;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.PartitionSlice;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.core.wire.ShardCursor;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.simulator.SeedResult;
 import io.causalkv.simulator.Simulation;
@@ -34,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -75,6 +80,50 @@ class FeedTest {
         assertThat(cluster.getNode(0).findRow(keys.getFirst())).isNull();
         cluster.runFor(3 * SECOND);
         assertThat(readPage().changes()).isEmpty();
+    }
+
+    /** Node 0 has the backlog in its ring, and each later node in its index. */
+    @Test
+    void keepsItsProgressInABacklogThroughChangesOfTheReplica() {
+        List<Key> items = keys.stream()
+                .limit(30)
+                .flatMap(key ->
+                        IntStream.rangeClosed(1, 100).mapToObj(index -> key.withSortKey(new byte[] {(byte) index})))
+                .toList();
+        openFeed(ScriptedCluster.startCluster(setRetention(ScriptedCluster.MAP, 600), ProtocolConfig.DEFAULT, items));
+        ScriptedCluster.Session writer = cluster.openSession(0);
+        for (int index = 0; index < items.size(); index += 100) {
+            writer.checked.putBatch(items.subList(index, index + 100), () -> {});
+            cluster.runFor(SECOND / 2);
+        }
+
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            IntStream.range(0, 14).forEach(_ -> readPage());
+            cluster.injectFault(Fault.NodeAction.KILL, 5 * SECOND, nodeId);
+            cluster.runFor(3 * SECOND);
+        }
+
+        assertThat(mirror).hasSize(3000);
+    }
+
+    @Test
+    void boundsThePagesThatWaitForTheDisk() {
+        openFeed(600, ProtocolConfig.DEFAULT);
+        Key key = keys.getFirst();
+        var opened = (Reply.Changes)
+                cluster.sendRequest(0, new Request.ReadChanges(0, key, 0, null, 1, 1, Context.EMPTY, true));
+        ShardCursor copy = opened.cursor().withScan(new ShardCursor.Scan(0, Key.ofLocator("", 0)));
+        cluster.injectFault(new Fault.SlowDisk(SECOND / 2, SECOND / 2), SECOND, 0);
+        cluster.runFor(MILLISECOND);
+        var replies = new ArrayList<Reply>();
+
+        for (int id = 0; id < 100; id++) {
+            var read = new Request.ReadChanges(id, key, 0, copy, 1, 1, Context.EMPTY, true);
+            cluster.getNode(0).runAction(protocol -> protocol.handleRequest(read, replies::add));
+        }
+        cluster.runUntil(() -> replies.size() == 100, 10 * SECOND);
+
+        assertThat(replies).filteredOn(Reply.Changes.class::isInstance).hasSize(32);
     }
 
     @Test
@@ -241,7 +290,11 @@ class FeedTest {
     }
 
     private void openFeed(long retentionSeconds, ProtocolConfig config) {
-        cluster = ScriptedCluster.startCluster(setRetention(ScriptedCluster.MAP, retentionSeconds), config);
+        openFeed(ScriptedCluster.startCluster(setRetention(ScriptedCluster.MAP, retentionSeconds), config));
+    }
+
+    private void openFeed(ScriptedCluster started) {
+        cluster = started;
         consumer = cluster.openSession(0).checked;
         cursor =
                 (FeedCursor) this.<FeedCursor>awaitOutcome(callback -> consumer.openFeed("k", FeedStart.NOW, callback));
