@@ -86,3 +86,4 @@ A put may have an expiry e: the time by which it must reach its origin, plus the
 | E6 | Anti-entropy treats it as a tombstone from the settled position e |
 | E7 | A transaction counts a version as expired once F reaches e. It waits for F if e is at or below its first evaluation, or at or below the revision of a write that keeps the version alive |
 | E8 | A decision that extends or ends e is withdrawn if its position would reach e. While one is open, a replica that has not applied it refuses to report that expiry |
+| E9 | Such a decision needs the clean votes of all members, except one that F has left out and that cannot be in another live half (`VoterSelector`). A replica also withholds e while a peer's status shows such a decision that it lacks |

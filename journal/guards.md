@@ -33,19 +33,27 @@ Fences still use the position that a member may have acknowledged, without the g
 | a full register delays transactions | Rejected on paper: one busy partition would stop the shard for up to 42 s |
 | keys in the guard | Rejected: a decision of 4,096 long keys would not fit in the register. A collision of two digests only refuses a write |
 
+## Members that do not vote
+
+An origin that restarts commits its logged writes, because it cannot know whether it has acknowledged them. Survivors resubmit a dead origin's undecided writes once the guard has ended. No guard stops either.
+
+So a decision in which one transaction's results have different versions needs the clean votes of all members: each has then reported its logged writes, and admits no conflicting one.
+If a member is silent or dead, or has missed a vote in the last 5 s, the leader raises all results of each transaction to the highest of their versions (V6). An unacknowledged batch then wins at all of those keys or at none, whenever it commits.
+The guard keeps the writes below that version from being acknowledged, as for V5.
+
+| option | result |
+| --- | --- |
+| a restarted origin aborts the batches that the fences of all other members have withheld | The earlier rule. It failed after a downtime below 3 s, beside another down or dead member, and for resubmissions |
+| a restarted origin aborts the writes that conflict with a peer's guards | Rejected on paper: guards end after 42 s, and their floor proves nothing about an acknowledgment |
+| refuse such transactions until a silent member is fenced | Rejected on paper: it adds 3 s to each failover, and never ends beside a dead member |
+| always raise the results | Rejected on paper: every put in flight below the newest base would conflict, so continuous puts from two sites would starve a deletion of their partition without any fault |
+
 ## What remains
 
-An origin that restarts commits its logged writes, because it cannot know whether it has acknowledged them. If it was down for over 3 s, the fences of the other members prove that they have not, and it aborts such a batch (`WithheldBatches`).
-It still commits the batch if it returns sooner, or while another member is down or dead. Survivors also resubmit a dead origin's undecided write once the guard has ended.
-A batch that nobody has acknowledged can then split a transaction (`GuardTest.isExpectedToFailToKeepATransactionWholeBesideABatchOfAnOriginThatRestartsAtOnce`). No acknowledged write is lost.
+A restart can commit a failed write between a base and a raised result. The result wins, as it must, but a get can return that write first, although the transaction has not seen it.
+The simulator's checkers report this as an overwritten version, and have no exemption for it.
 
-A restart can also commit a failed write between a base and a raised result. The result wins, as it must, but a get can return that write first, although the transaction has not seen it.
-The simulator's checker reports this as an overwritten version, and has no exemption for it. It did so in one of more than 1,300 `TRANSACTIONS` seeds.
-
-Two remedies were rejected on paper. Refusing guarded transactions until a silent member is fenced would add 3 s to each failover, and never end beside a dead member.
-Aborting a batch that no peer has received is unsafe without a fence, because a peer that has acknowledged it may have lost its disk.
-
-Continuous batches from a distant site, beside continuous puts of one of their keys, can make every round of a transaction on those keys report a conflict. It is then refused after 2 s.
+Continuous batches from a distant site, beside continuous puts of one of their keys, can make every round of a transaction on those keys report a conflict. So can continuous puts from two sites while a member is down. It is then refused after 2 s.
 
 ## Evidence
 

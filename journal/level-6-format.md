@@ -28,6 +28,8 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | copy numbers | log record type 65, and the site session's message types 8 and 9 | a lease grantor [detects a clone](host-state.md#a-clone-that-has-voted) of its directories |
 | a site's version floor | a dot with the origin 65,535 and the locator `7fff9d41c7e20804` in a site's past (`FloorDot`) | a transaction wins over the failed writes of the site's other connections |
 | a version floor below the context | a negative floor field in a token of format 2, also at level 5, since release 0.4.0 ignores it | [a transaction wins over its session's failed writes](bugs/token_drops_version_floor.md) |
+| open extensions | the tags 22 to 24 of a replica's status: the earliest extended expiry, and the register's version | a member that has missed an extension withholds the old expiry |
+| placeholder of a dropped extension | a decision with no voters and a quorum of 1 | its member withholds the expiry until the drop is chosen |
 | promised ballot | the tag 20 of a replica's status | an idle leader learns that it was deposed |
 | retained skipped ranges | the last byte 4 of a range, its range epoch, and the flags 1 (without limits) and 2 (hull). An envelope of rows can have a base version | [no range is forgotten](bugs/evicted_skipped_range_reads_stale.md) |
 | table files | RocksDB's format 6, and the empty file `store/level-6` | checksums cover the footer, the file and the offset |

@@ -27,10 +27,33 @@ An item has expired when the replica's frontier has passed its expiry e, and onl
 A scan masks stored rows early to save memory. That assumed that a passed expiry stays passed, and dropped the fields of a hash whose late extension became visible during the scan.
 `showsNoExpiryThatTheDecisionOfAFailedLeaderExtends` found it.
 
+## Extensions that a member misses
+
+A member that lacks an extension reports the old expiry, and cannot tell that case from one without any transaction. Either the reader or the writer has to wait.
+
+| option | result |
+| --- | --- |
+| a replica reports an expiry only while it hears a quorum | Rejected on paper. With two groups down, every value that expires in the outage would be refused, against P3 |
+| statuses carry the expiries that open decisions extend | Not enough: none reaches another half, or arrives after both other members have failed |
+| **an extension needs the votes of all members, except one that the frontier has left out** | Chosen, with the statuses for a member that returns while the decision is open |
+
+A member that the frontier has left out learns so from that frontier, and counts it only as far as it has the writes (E1). That fails if it is in another live half, whose frontier caps this one's streams.
+The leader therefore refuses an extension while that member and the silent sites include a quorum of the failure groups. A decision names its voters, so the next leader drops one that such a voter lacks.
+A member whose time has reached the old expiry gives no clean vote, because it may have reported that expiry.
+
+`RaceSeedTest` found four gaps in the first versions of this rule:
+
+| a replica reported the old expiry because | rule |
+| --- | --- |
+| it was a laggard, and was omitted just after a partition had begun | the round waits until the frontier has passed the proposal |
+| it learned that the decision was closed before it had the entry | an extension closes only once the members' frontiers cover it |
+| it had withdrawn the decision as its leader, and the other half recovered it | a placeholder, which nobody can validate, stays in the register until the withdrawal is chosen |
+| it had the committed result, which a cap hid | a read also checks the unsettled results from before the expiry |
+
 ## What remains
 
-- A replica that missed the `Accept` of a leader which then failed can report the expiry that the recovered decision extends. It cannot tell that case from one without
-  any transaction, so a fix needs the votes of all members for an extension, or a round before each report of an expiry. So can a listing of keys.
+- An omitted member can still miss an extension if it is in a half that consists of parts of sites which also have nodes in the leader's half. Counting such sites would refuse extensions whenever three groups each have one dead node.
+  So it can if the leader fails during the round, just as a partition into halves begins. Both are reasoned, and have no test.
 - The retry of a write can be early by its own transit time, if the client was suspended for less than that just before the call, and the first reply was lost.
 - The client's cache measures a reply's age on the monotonic clock, so after a suspension it can serve an expired value for up to 600 ms. No clock of that machine shows the suspension.
   The only remedy is to cache no value that expires, and such a read is causally consistent.

@@ -68,6 +68,7 @@ A decision closes once a quorum knows its commit. A new leader first reaches the
 | V3 | An open decision holds the purge horizon below the watermarks at which it was evaluated (`ResubmissionBarrier`) |
 | V4 | A result, also the delete of an absent item, that an unfinished import could overwrite is refused |
 | V5 | If that is not above the session's indeterminate writes, it is raised above them, under a [guard](guards.md) |
+| V6 | Unless all members vote, the results of one transaction are [raised to the highest of their versions](guards.md#members-that-do-not-vote) |
 
 A result depends on its sessions' contexts and on all that they read, except the single writes that it replaces.
 

@@ -5,4 +5,3 @@
 - **Fix:** from feature level 6, such a decision has a [guard](../guards.md). Either the transaction runs again after the batch, or the batch is refused and takes a new version.
 - **Tests:** `GuardTest`, `GuardRetentionTest`, and the simulator's `TransactionChecker`.
 - **Cost:** a transaction that writes several keys, of which one has had a plain write in the last 42 s, waits for the farthest replica's vote instead of the nearest one's. A conflicting write whose version cannot change fails.
-- **Open:** a batch that was never acknowledged, and whose origin crashes with it, can still split a transaction if that origin [returns before it is fenced](../guards.md#what-remains).

@@ -1,7 +1,8 @@
-# A transaction that deletes a partition splits a concurrent batch
+# A transaction that deleted a partition split a concurrent batch
 
-- **Open.** Found by an independent tester (a model), in the simulator. It has not been tried on node processes.
-- **How it showed:** a batch of two fields is delayed. One of them gets a newer put, and a transaction deletes the partition. The batch is acknowledged, and only its other field appears.
-- **Cause:** the [guard](../guards.md) ignores whether a field that the decision does not name wins over the partition tombstone.
-- **Fix to try:** count that outcome in `Guard.compareWrite`.
-- **Test:** `GuardTest.isExpectedToFailToKeepABatchWholeBesideATransactionThatDeletesItsPartition`.
+- **Found by** an independent tester (a model), in the simulator.
+- **How it showed:** a batch of two fields was delayed. One of them got a newer put, and a transaction deleted the partition. The batch was acknowledged, and only its other field appeared.
+- **Cause:** the [guard](../guards.md) ignored whether a field that the decision does not name wins over the partition tombstone.
+- **Fix:** each put of a field is compared with the tombstone too (`Guard.compareItem`). The bases in a guard now come from the rows before the cycle, so none is a raised version.
+- **Tests:** `GuardTest.refusesABatchThatWouldHalfSurviveATransactionThatDeletesItsPartition`, and `RaceSeedTest`.
+- **Cost:** such a batch gets `WRITE_CONFLICT` and takes a new version.

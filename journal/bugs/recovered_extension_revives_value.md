@@ -1,17 +1,9 @@
-# A value expires and returns, if a replica missed the extension of a leader that failed
+# A value expired and returned at a replica that had missed its extension
 
-**Open.** Found by an independent tester (a model). No fix has been tried. The test is `testing/known-bugs/run recovered_extension_revives_value`, which is expected to fail.
-
-**Kind** wrong answer.
-It is the remainder of `extended_value_expires_and_returns` that journal/one-expiry-time.md names. 0.4.0 has it too.
-
-**Trigger** Three sites. The link between the leader and `s3` fails 0.6 s before a key's expiry. `PEXPIRE` reaches the leader 0.1 s later, and the leader crashes once `s2` has its `Accept`.
-The random load (`run_release_load.py`) also showed a returning value once, to two sessions, with failing links and changes of the leader, and no crash.
-
-**Expected** The value stays, or stays absent. **Got** One session reads `alice`, nil, `alice`.
-
-**Runs** 2 of 2 (94758584). **Control** (the link stays up) 0 of 3 trials. **0.4.0** 1 of 1.
-
-**Cause** `ReadResult.checkExpiries` knows only the decisions in this replica's register. The frontier passes the expiry once the leader is capped, before the next leader's round reaches `s3`.
-
-**Fix to try** Let a member's status carry the earliest expiry that its open decisions extend, and withhold that one at its peers.
+- **Found by** two independent testers (models). Release 0.4.0 has it too.
+- **How it showed:** one session read `alice`, nil, and `alice` again. In one case the leader's link to that replica failed, and the leader crashed during `PEXPIRE`.
+  In the other (`extension_in_other_half_revives_value`), the replica was in the other of two live halves, for as long as the partition lasted.
+- **Cause:** an extension needed only a quorum, and a replica withheld an expiry only for the decisions in its own register. Its frontier passed the old expiry once it had capped the leader.
+- **Fix:** from feature level 6, [an extension needs the vote of every member that could report the old expiry](../one-expiry-time.md#extensions-that-a-member-misses) (E9). A listing withholds such an expiry too.
+- **Tests:** `TransactionExpiryTest.showsNoExpiryThatAMissedDecisionOfAFailedLeaderExtends` and `refusesAnExtensionWhileAMemberIsInAnotherLiveHalf`, and `RaceSeedTest`.
+- **Cost:** a transaction that extends or ends an expiry waits for the farthest replica. After a replica's failure it waits until the frontier has left that replica out, about 1 s, and then each time until the frontier has passed its proposal. It is refused while a replica may be in another live half. Three new tags in a replica's status.

@@ -74,7 +74,8 @@ final class RequestDispatcher {
         DiskVerifier verifier = recovery.getVerifier();
         stamper = new ContextStamper(node.state());
         parked = new ParkedRequests(node);
-        readAdmission = new ReadAdmission(node, frontier, verifier, recovery.getLosses(), recovery.getRepair(), parked);
+        readAdmission =
+                new ReadAdmission(node, peers, frontier, verifier, recovery.getLosses(), recovery.getRepair(), parked);
         gets = new GetService(node, readAdmission, compactor);
         scans = new ScanService(node, readAdmission, compactor);
         lister = new PartitionLister(node, readAdmission, compactor);

@@ -65,7 +65,7 @@ final class Election {
     }
 
     /**
-     * Returns the highest register with its valid decisions, as validated. An accepted loss gives them up, because the round that
+     * Returns the highest register with its valid decisions, as validated, and placeholders for the other extensions. An accepted loss gives them up, because the round that
      * replaced one may be among the lost data.
      */
     Register recoverValue() {
@@ -75,9 +75,12 @@ final class Election {
         if (highest.accepted().ballot().position() <= group.replica().getLoss().acceptedThrough()) {
             return Register.UNUSED;
         }
+        var votes = new LoggedVotes(highest.accepted().ballot(), registersByMemberId);
         List<Decision> decisions = highest.decisions().stream()
-                .filter(new LoggedVotes(highest.accepted().ballot(), registersByMemberId)::isValid)
-                .map(decision -> decision.withStatus(Decision.Status.VALIDATED))
+                .filter(decision -> decision.extendsExpiry() || votes.isValid(decision))
+                .map(decision -> votes.isValid(decision)
+                        ? decision.withStatus(Decision.Status.VALIDATED)
+                        : decision.toPlaceholder(decision.id()))
                 .toList();
         return new Register(highest.promised(), highest.accepted(), decisions, highest.guards());
     }

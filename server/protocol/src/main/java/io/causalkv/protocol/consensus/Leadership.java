@@ -16,12 +16,12 @@ import io.causalkv.protocol.model.Register;
 import io.causalkv.protocol.model.RegisterChange;
 import io.causalkv.protocol.model.RegisterVersion;
 import io.causalkv.protocol.model.ReplicaStatus;
+import io.causalkv.protocol.model.VoterSet;
 import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.node.WriteConflicts;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +43,17 @@ public final class Leadership {
 
     private record Proposal(@Nullable Decision added, ReadSet reads, Consumer<List<WriteReport>> onChosen) {}
 
-    private record StagedProposal(VoteRequest request, WriteReport ownReport, Consumer<List<WriteReport>> onChosen) {}
+    /** {@code extensionPosition} is the time of the proposal if its decision extends an expiry, and otherwise 0. */
+    private record StagedProposal(
+            VoteRequest request, long extensionPosition, WriteReport ownReport, Consumer<List<WriteReport>> onChosen) {
+        boolean awaitsMoreThanQuorum() {
+            return request.guard() != null || extensionPosition != 0;
+        }
+    }
 
     private final ShardConsensus owner;
     private final ConsensusGroup group;
+    private final VoterSelector voters;
     private final TransactionHandler handler;
     private final Ballot ballot;
     private final Rounds rounds;
@@ -68,7 +76,13 @@ public final class Leadership {
     private boolean started;
     private boolean ended;
 
-    Leadership(ShardConsensus owner, ConsensusGroup group, TransactionHandler handler, Ballot ballot) {
+    Leadership(
+            ShardConsensus owner,
+            ConsensusGroup group,
+            VoterSelector voters,
+            TransactionHandler handler,
+            Ballot ballot) {
+        this.voters = voters;
         this.owner = owner;
         this.group = group;
         this.handler = handler;
@@ -86,8 +100,12 @@ public final class Leadership {
         return !ended;
     }
 
-    /** Returns a decision with a new id. */
-    public Decision createDecision(long readPosition, List<WriteItem> items, Context dependencies) {
+    public VoterSelector getVoters() {
+        return voters;
+    }
+
+    /** Returns a decision with a new id. {@code voterSet} applies from feature level 6. */
+    public Decision createDecision(long readPosition, List<WriteItem> items, Context dependencies, VoterSet voterSet) {
         long id = ++lastDecisionId;
         return FeatureLevels.hasLevel6(group.node().getMap())
                 ? new Decision(
@@ -98,11 +116,11 @@ public final class Leadership {
                         Versioned.NO_EXPIRY,
                         null,
                         Decision.Status.PROPOSED,
-                        group.getVoters())
+                        voterSet)
                 : new Decision(id, readPosition, items, dependencies);
     }
 
-    /** C5: returns whether a quorum has voted for {@code decision} with empty reports. Otherwise it must be replaced. */
+    /** C5: returns whether its voters have voted for {@code decision} with empty reports. Otherwise it must be replaced. */
     public boolean isValidated(Decision decision) {
         Decision open = decisionsById.get(decision.id());
         return open != null && open.isValidated();
@@ -124,6 +142,10 @@ public final class Leadership {
         if (replaced != null && decisionsById.containsKey(replaced.id())) {
             checkInvariant(!positionsByDecisionId.containsKey(replaced.id()), "a published decision was replaced");
             removeDecision(replaced.id());
+            if (replaced.extendsExpiry()) {
+                Decision placeholder = replaced.toPlaceholder(++lastDecisionId);
+                proposals.add(new Proposal(placeholder, ReadSet.EMPTY, _ -> removePlaceholder(placeholder)));
+            }
         }
         // The reports on a guard need the watermarks of the evaluation, also in a round that confirms no reads.
         boolean needsWatermarks =
@@ -160,8 +182,15 @@ public final class Leadership {
                 RegisterChange.createWhole(new RegisterVersion(ballot, sequence), decisions)
                         .withGuards(recovered.guards()),
                 List.of(),
+                _ -> true,
                 List.of(),
-                _ -> decisions.forEach(decision -> handler.publishDecision(this, decision)));
+                _ -> decisions.forEach(decision -> {
+                    if (decision.isPlaceholder()) {
+                        removePlaceholder(decision);
+                    } else {
+                        handler.publishDecision(this, decision);
+                    }
+                }));
         startIfRecovered();
     }
 
@@ -184,11 +213,14 @@ public final class Leadership {
 
     /** C7: a decision closes once a quorum knows its entry to be committed, since the next leader reaches one of those members. */
     void closeDecisions() {
-        while (!positionsByDecisionId.isEmpty()
-                && isCommittedAtQuorum(positionsByDecisionId.firstEntry().getValue())
-                && !isLateExtension(positionsByDecisionId.firstEntry())) {
-            Guard guard = removeDecision(positionsByDecisionId.pollFirstEntry().getKey())
-                    .guard();
+        var closedIds = positionsByDecisionId.entrySet().stream()
+                .takeWhile(published -> isCommittedAtQuorum(published.getValue()))
+                .filter(published -> !isPendingExtension(published.getKey(), published.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        for (long decisionId : closedIds) {
+            positionsByDecisionId.remove(decisionId);
+            Guard guard = removeDecision(decisionId).guard();
             if (guard != null) {
                 closedGuards.addGuard(guard);
             }
@@ -218,19 +250,18 @@ public final class Leadership {
             change = change.withGuards(closedGuards.takeChange(WriteConflicts.computeHorizon(group.node())));
         }
         removedIds.clear();
-        // A round with a guard waits for more votes, which must not delay the other proposals.
-        List<StagedProposal> guarded = included.stream()
-                .filter(proposal -> proposal.request.guard() != null)
-                .toList();
-        if (guarded.isEmpty() || guarded.size() == included.size()) {
+        // A round with a guard or an extension waits for more votes, which must not delay the other proposals.
+        List<StagedProposal> slow =
+                included.stream().filter(StagedProposal::awaitsMoreThanQuorum).toList();
+        if (slow.isEmpty() || slow.size() == included.size()) {
             startRound(change, included);
         } else {
             startRound(
                     change,
                     included.stream()
-                            .filter(proposal -> proposal.request.guard() == null)
+                            .filter(proposal -> !proposal.awaitsMoreThanQuorum())
                             .toList());
-            startRound(RegisterChange.createEmpty(change.version()), guarded);
+            startRound(RegisterChange.createEmpty(change.version()), slow);
         }
     }
 
@@ -238,6 +269,8 @@ public final class Leadership {
         rounds.startRound(
                 change,
                 included.stream().map(StagedProposal::request).toList(),
+                voterIds -> included.stream()
+                        .allMatch(proposal -> proposal.extensionPosition == 0 || hasRequiredVotes(proposal, voterIds)),
                 included.stream().map(StagedProposal::ownReport).toList(),
                 votes -> finishProposals(included, votes));
     }
@@ -249,7 +282,7 @@ public final class Leadership {
     /** A later leader counts the proposer's vote as clean, so a decision that misses a write of this node never enters the register. */
     private StagedProposal stageProposal(Proposal proposal, List<Decision> addedDecisions) {
         Decision added = proposal.added;
-        VoteRequest request = added == null || added.isValidated()
+        VoteRequest request = added == null || added.isValidated() || added.isPlaceholder()
                 ? new VoteRequest(proposal.reads)
                 : new VoteRequest(proposal.reads, added.id(), added.guard());
         WriteReport ownReport = group.reportWrites(handler, request);
@@ -259,11 +292,13 @@ public final class Leadership {
             addDecision(added);
             addedDecisions.add(added);
         }
-        return new StagedProposal(request, ownReport, proposal.onChosen);
+        boolean isExtension = added != null && request.hasDecision() && added.extendsExpiry();
+        return new StagedProposal(
+                request, isExtension ? group.node().clock().peekPosition(0) : 0, ownReport, proposal.onChosen);
     }
 
     /** The validations are staged first, so no entry of a decision is logged before its validation. */
-    private void finishProposals(List<StagedProposal> included, Collection<List<WriteReport>> votes) {
+    private void finishProposals(List<StagedProposal> included, Map<Integer, List<WriteReport>> votesByVoterId) {
         if (!isActive()) {
             return;
         }
@@ -272,10 +307,15 @@ public final class Leadership {
         for (int index = 0; index < included.size(); index++) {
             int proposalIndex = index;
             StagedProposal proposal = included.get(index);
-            List<WriteReport> reports =
-                    votes.stream().map(vote -> vote.get(proposalIndex)).toList();
+            List<WriteReport> reports = votesByVoterId.values().stream()
+                    .map(vote -> vote.get(proposalIndex))
+                    .toList();
             if (proposal.request.hasDecision() && reports.stream().allMatch(WriteReport::isEmpty)) {
-                validatedIds.add(proposal.request.decisionId());
+                if (hasRequiredVotes(proposal, votesByVoterId.keySet())) {
+                    validatedIds.add(proposal.request.decisionId());
+                } else {
+                    voters.recordMissingVote();
+                }
             }
             callbacks.add(() -> proposal.onChosen.accept(reports));
         }
@@ -287,6 +327,21 @@ public final class Leadership {
         }
         for (int index = 0; index < callbacks.size() && isActive(); index++) {
             callbacks.get(index).run();
+        }
+    }
+
+    private boolean hasRequiredVotes(StagedProposal proposal, Set<Integer> voterIds) {
+        Decision decision = Objects.requireNonNull(decisionsById.get(proposal.request.decisionId()));
+        return decision.voters().isMetBy(voterIds)
+                && (proposal.extensionPosition == 0 || voters.isExtensionSafe(voterIds, proposal.extensionPosition));
+    }
+
+    private void removePlaceholder(Decision placeholder) {
+        removeDecision(placeholder.id());
+        owner.requestService();
+        group.node().commits().requestFlush();
+        if (isActive()) {
+            startIfRecovered();
         }
     }
 
@@ -316,16 +371,16 @@ public final class Leadership {
     }
 
     /**
-     * An open decision keeps replicas from reporting the expiry that it extends. One whose position is after that expiry stays open
-     * until their frontiers, which may trail this node's, have passed the position.
+     * An open decision keeps replicas from reporting the expiry that it extends, so it stays open until their frontiers cover its {@code
+     * position}. If that is after the expiry, it also waits for the frontier of an omitted member, which may trail this node's.
      */
-    private boolean isLateExtension(Map.Entry<Long, Long> published) {
-        long position = published.getValue();
-        return position
-                        >= Objects.requireNonNull(decisionsById.get(published.getKey()))
-                                .extendedExpiry()
-                && group.node().state().getFrontier().getLimit(group.node().id())
-                        < position + group.node().getTimeoutMicros();
+    private boolean isPendingExtension(long decisionId, long position) {
+        long expiry = Objects.requireNonNull(decisionsById.get(decisionId)).extendedExpiry();
+        long limit = group.node().state().getFrontier().getLimit(group.node().id());
+        return expiry != Versioned.NO_EXPIRY
+                && (!voters.isExtensionVisible(position)
+                        || (position >= expiry
+                                && limit < position + group.node().getTimeoutMicros()));
     }
 
     private boolean isCommittedAtQuorum(long position) {

@@ -6,16 +6,45 @@ import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.model.Register;
 import io.causalkv.protocol.model.RegisterChange;
 import io.causalkv.protocol.model.RegisterVersion;
+import io.causalkv.protocol.model.SettledBound;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** This node's answer to an {@code accept}. Its reports precede the log batch, which records those that are empty as clean votes (C5). */
 record PendingVote(ConsensusMessage.Accept accept, List<WriteReport> reports) {
-    static PendingVote createVote(ConsensusGroup group, TransactionHandler handler, ConsensusMessage.Accept accept) {
+    /** {@code stagedChanges} include that of {@code accept}. */
+    static PendingVote createVote(
+            ConsensusGroup group,
+            TransactionHandler handler,
+            ConsensusMessage.Accept accept,
+            Collection<RegisterChange> stagedChanges) {
+        long timeMicros = group.node().clock().peekPosition(0);
+        Set<Long> lateIds = Stream.concat(
+                        group.getRegister()
+                                        .accepted()
+                                        .ballot()
+                                        .equals(accept.change().version().ballot())
+                                ? group.getRegister().decisions().stream()
+                                : Stream.empty(),
+                        stagedChanges.stream().flatMap(change -> change.addedDecisions().stream()))
+                .filter(decision -> decision.extendedExpiry() <= timeMicros)
+                .map(Decision::id)
+                .collect(Collectors.toSet());
+        // E9: this member may have reported the expiry already. Any report that is not empty withholds its support.
+        var lateReport = new WriteReport(
+                List.of(),
+                List.of(new SettledBound(accept.change().version().ballot().nodeId(), 0)));
         return new PendingVote(
                 accept,
                 accept.requests().stream()
-                        .map(request -> group.reportWrites(handler, request))
+                        .map(request -> {
+                            WriteReport report = group.reportWrites(handler, request);
+                            return report.isEmpty() && lateIds.contains(request.decisionId()) ? lateReport : report;
+                        })
                         .toList());
     }
 

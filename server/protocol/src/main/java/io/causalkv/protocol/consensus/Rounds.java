@@ -13,7 +13,6 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerRouter;
 import io.causalkv.protocol.node.WriteConflicts;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,9 +20,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The second phase of Paxos under one ballot. Any number of rounds can be in flight, and they finish in any order. */
@@ -34,9 +35,10 @@ final class Rounds {
     private record Round(
             RegisterVersion version,
             List<VoteRequest> requests,
+            Predicate<Set<Integer>> hasRequiredVotes,
             long sentAtMicros,
             Map<Integer, List<WriteReport>> reportsByVoterId,
-            Consumer<Collection<List<WriteReport>>> onChosen) {}
+            Consumer<Map<Integer, List<WriteReport>>> onChosen) {}
 
     private final ConsensusGroup group;
     private final LocalNode node;
@@ -70,12 +72,13 @@ final class Rounds {
         this.isActive = isActive;
     }
 
-    /** C4: logs the own vote, and then requests the others. {@code onChosen} gets each voter's reports on {@code requests}. */
+    /** C4: logs the own vote, and then requests the others. {@code onChosen} gets each voter's reports on {@code requests}. The round waits beyond its quorum, for up to the failure timeout, until its voters satisfy {@code hasRequiredVotes}. */
     void startRound(
             RegisterChange change,
             List<VoteRequest> requests,
+            Predicate<Set<Integer>> hasRequiredVotes,
             List<WriteReport> ownReports,
-            Consumer<Collection<List<WriteReport>>> onChosen) {
+            Consumer<Map<Integer, List<WriteReport>>> onChosen) {
         stagedRoundCount++;
         group.logChange(change, () -> {
             stagedRoundCount--;
@@ -84,7 +87,13 @@ final class Rounds {
                 recordGuards(roundNumber, change);
                 roundsByNumber.put(
                         roundNumber,
-                        new Round(change.version(), requests, node.getMonotonicMicros(), new TreeMap<>(), onChosen));
+                        new Round(
+                                change.version(),
+                                requests,
+                                hasRequiredVotes,
+                                node.getMonotonicMicros(),
+                                new TreeMap<>(),
+                                onChosen));
                 var accept = new ConsensusMessage.Accept(roundNumber, change, requests);
                 group.peerIds().forEach(peerId -> group.sendMessage(peerId, accept));
                 Register register = group.getRegister();
@@ -222,7 +231,7 @@ final class Rounds {
     private void finishRound(long roundNumber, Round round) {
         if (round.reportsByVoterId.size() >= group.getQuorumSize() && !awaitsVote(round)) {
             roundsByNumber.remove(roundNumber);
-            round.onChosen.accept(round.reportsByVoterId.values());
+            round.onChosen.accept(round.reportsByVoterId);
             runDueActions();
         }
     }
@@ -232,6 +241,10 @@ final class Rounds {
      * round waits for the votes that are about to arrive, and the decision yields.
      */
     private boolean awaitsVote(Round round) {
+        if (node.getMonotonicMicros() - round.sentAtMicros <= node.getTimeoutMicros()
+                && !round.hasRequiredVotes.test(round.reportsByVoterId.keySet())) {
+            return true;
+        }
         return round.requests.stream().anyMatch(request -> request.guard() != null)
                 && group.peerIds().stream()
                         .anyMatch(peerId -> !round.reportsByVoterId.containsKey(peerId)

@@ -12,7 +12,9 @@ import io.causalkv.protocol.node.PeerRouter;
 import io.causalkv.protocol.recovery.LossMonitor;
 import io.causalkv.protocol.recovery.StreamRecovery;
 import io.causalkv.protocol.state.Replica;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +29,13 @@ final class ShardConsensus {
     private final LossMonitor losses;
     private final ConsensusService service;
     private final LeaderSelector selector;
+    private final VoterSelector voters;
 
     /** The highest ballot that this process has used, or has seen in a refusal. */
     private Ballot highestBallot = Ballot.NONE;
+
+    /** The changes of leaders that the register does not reflect yet. */
+    private final Queue<RegisterChange> stagedChanges = new ArrayDeque<>();
 
     private @Nullable RegisterCopy copy;
     private @Nullable Election election;
@@ -53,6 +59,7 @@ final class ShardConsensus {
         this.losses = losses;
         this.service = service;
         selector = new LeaderSelector(group, frontier);
+        voters = new VoterSelector(group, frontier);
         nextElectionMicros = node.getMonotonicMicros();
         leaderHeardAtMicros = node.getMonotonicMicros();
     }
@@ -94,7 +101,9 @@ final class ShardConsensus {
                         RegisterChange.createPromise(prepare.ballot()),
                         () -> new ConsensusMessage.Promise(group.getRegister(), replica.listWatermarks()));
             case ConsensusMessage.Accept accept -> {
-                PendingVote vote = PendingVote.createVote(group, service.getHandler(), accept);
+                stagedChanges.add(accept.change());
+                node.commits().runAfterCommit(stagedChanges::remove);
+                PendingVote vote = PendingVote.createVote(group, service.getHandler(), accept, stagedChanges);
                 answerLeader(senderId, vote.toChange(), () -> vote.toMessage(group.getRegister()));
             }
             case ConsensusMessage.Promise promise -> {
@@ -177,7 +186,7 @@ final class ShardConsensus {
                     NodeEvent.Type.BECAME_LEADER,
                     "shard=" + replica.getShard().id() + " ballot="
                             + current.getBallot().position());
-            leadership = new Leadership(this, group, service.getHandler(), current.getBallot());
+            leadership = new Leadership(this, group, voters, service.getHandler(), current.getBallot());
             leadership.recoverDecisions(current.recoverValue());
         }
     }

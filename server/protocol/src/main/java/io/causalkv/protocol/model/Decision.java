@@ -67,6 +67,30 @@ public record Decision(
                         changed == Status.VALIDATED ? VoterSet.EMPTY : voters);
     }
 
+    /**
+     * Returns a decision that no leader publishes. It replaces an extension until the round that drops that one is chosen, so that its
+     * member withholds the expiry for as long as another leader may still publish the extension.
+     */
+    public Decision toPlaceholder(long placeholderId) {
+        return new Decision(
+                placeholderId,
+                readPosition,
+                items,
+                dependencies,
+                extendedExpiry,
+                null,
+                Status.PROPOSED,
+                VoterSet.UNATTAINABLE);
+    }
+
+    public boolean isPlaceholder() {
+        return voters.equals(VoterSet.UNATTAINABLE);
+    }
+
+    public boolean extendsExpiry() {
+        return extendedExpiry != Versioned.NO_EXPIRY;
+    }
+
     public boolean isValidated() {
         return status == Status.VALIDATED;
     }

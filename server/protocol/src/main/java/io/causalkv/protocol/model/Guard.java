@@ -79,24 +79,22 @@ public record Guard(Key firstKey, long seed, List<Item> items) {
                     outcomes |= item.isMaskable ? item.compareWrite(version) : 0;
                 }
             } else {
-                outcomes |= compareWrite(write.key(), version);
+                outcomes |= compareItem(write);
             }
         }
         return outcomes == CONFLICTS;
     }
 
-    private int compareWrite(Key key, Version version) {
+    private int compareItem(WriteItem write) {
+        Key key = write.key();
         Item item = findItem(key);
-        int outcome = item == null ? 0 : item.compareWrite(version);
-        if (item != null && item.base.id() != RAISED_ID) {
+        int outcome = item == null ? 0 : item.compareWrite(write.version());
+        // A delete has the effect of the partition tombstone, whichever wins.
+        if (outcome == LOSES || write.value() == null || !isMaskable(key) || !PartitionHeader.fitsPartition(key)) {
             return outcome;
         }
-        // A raised partition tombstone would also delete the fields that the decision has not seen. A later
-        // transaction of the cycle takes it as the base of such a field.
-        Item tombstone = isMaskable(key) && PartitionHeader.fitsPartition(key)
-                ? findItem(PartitionHeader.createTombstoneKey(key))
-                : null;
-        return tombstone != null && tombstone.compareWrite(version) == CONFLICTS ? CONFLICTS : outcome;
+        Item tombstone = findItem(PartitionHeader.createTombstoneKey(key));
+        return tombstone == null ? outcome : outcome | tombstone.compareWrite(write.version());
     }
 
     private @Nullable Item findItem(Key key) {

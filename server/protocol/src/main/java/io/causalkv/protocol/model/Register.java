@@ -1,5 +1,6 @@
 package io.causalkv.protocol.model;
 
+import io.causalkv.core.Versioned;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.LocatorSet;
 import java.util.ArrayList;
@@ -78,6 +79,11 @@ public record Register(Ballot promised, RegisterVersion accepted, List<Decision>
     /** Returns the lowest {@link Decision#readPosition}, or {@link Long#MAX_VALUE} if no decision is open. */
     public long computeReadPosition() {
         return decisions.stream().mapToLong(Decision::readPosition).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns the lowest {@link Decision#extendedExpiry}. */
+    public long computeExtendedExpiry() {
+        return decisions.stream().mapToLong(Decision::extendedExpiry).min().orElse(Versioned.NO_EXPIRY);
     }
 
     private Register acceptValue(RegisterChange change) {

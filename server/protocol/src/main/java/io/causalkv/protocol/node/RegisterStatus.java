@@ -1,6 +1,8 @@
 package io.causalkv.protocol.node;
 
+import io.causalkv.core.Versioned;
 import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.protocol.model.RegisterVersion;
 import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.RegisterState;
@@ -22,6 +24,15 @@ final class RegisterStatus {
             return extended;
         }
         RegisterState state = replica.getRegisterState();
+        long extendedExpiry = state.getRegister().computeExtendedExpiry();
+        if (extendedExpiry != Versioned.NO_EXPIRY) {
+            RegisterVersion accepted = state.getRegister().accepted();
+            extended = extended.withExtension(ReplicaStatus.EXTENDED_EXPIRY_TAG, extendedExpiry)
+                    .withExtension(
+                            ReplicaStatus.ACCEPTED_POSITION_TAG,
+                            accepted.ballot().position())
+                    .withExtension(ReplicaStatus.ACCEPTED_SEQUENCE_TAG, accepted.sequence());
+        }
         long timeMicros = node.clock().isEstablished() ? node.clock().getTimeMicros() : Long.MAX_VALUE;
         return extended.withExtension(
                         ReplicaStatus.PROMISED_POSITION_TAG,

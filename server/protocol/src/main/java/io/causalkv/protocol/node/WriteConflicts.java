@@ -1,8 +1,10 @@
 package io.causalkv.protocol.node;
 
+import io.causalkv.core.ImportedVersions;
 import io.causalkv.core.Version;
 import io.causalkv.core.WriteItem;
 import io.causalkv.protocol.model.Guard;
+import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.state.GuardIndex;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
@@ -39,10 +41,28 @@ public final class WriteConflicts {
 
     /** Returns whether guards apply to the write of {@code items}. */
     public static boolean isGuardable(LocalNode node, List<WriteItem> items) {
-        Version version = items.getFirst().version();
-        return !version.isResult()
-                && version.timestamp() > computeHorizon(node)
-                && (items.size() > 1 || !node.state().getHolds().admitsVersion(version));
+        return items.getFirst().version().timestamp() > computeHorizon(node) && isClientWrite(node, items);
+    }
+
+    /** Returns false for the results of transactions and for imported items. */
+    public static boolean isClientWrite(LocalNode node, List<WriteItem> items) {
+        WriteItem first = items.getFirst();
+        return !first.version().isResult() && (items.size() > 1 || !isImported(node, first));
+    }
+
+    /** A client's write can have a timestamp in the range of a hold too. A restore gives all of its items one timestamp. */
+    private static boolean isImported(LocalNode node, WriteItem item) {
+        byte[] value = item.value();
+        for (PurgeHold hold : node.state().getHolds().getActiveHolds()) {
+            if (hold.admitsVersion(item.version())
+                    && (hold.minTimestamp() == hold.maxTimestamp()
+                            || (value != null
+                                    && ImportedVersions.isImportedVersion(
+                                            item.version(), item.key(), value, item.expiry())))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the position of the first undecided write of {@code stream} that conflicts, or 0. Acknowledgments stay below it. */

@@ -10,6 +10,7 @@ import io.causalkv.core.wire.PartitionSlice;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
@@ -94,6 +95,7 @@ public final class PartitionLister {
             Refusal refusal = admission.checkReplica(replica, request.key(), context, request.lastResort());
             refusal = refusal != null ? refusal : admission.checkLoss(replica, null);
             refusal = refusal != null ? refusal : admission.checkAbsence(replica);
+            refusal = refusal != null ? refusal : admission.checkMissedExtension(replica, getViewTimestamp());
             if (refusal != null) {
                 return refusal;
             }
@@ -113,6 +115,11 @@ public final class PartitionLister {
             return missing.toRefusal(node);
         }
 
+        private long getViewTimestamp() {
+            return Math.max(
+                    node.state().getFrontier().getTimestamp(), request.context().getTimestamp());
+        }
+
         private LocatorSet getLocators(Replica replica) {
             return ranges.restrictLocators(node.state().getLocators(replica));
         }
@@ -123,7 +130,7 @@ public final class PartitionLister {
             int epoch = node.getMap().getEpoch();
             long damageCount = node.state().getDamageCount();
             long frontierTimestamp = node.state().getFrontier().getTimestamp();
-            long viewTimestamp = Math.max(frontierTimestamp, request.context().getTimestamp());
+            long viewTimestamp = getViewTimestamp();
             Predicate<Row> isItem = row -> row.isLive(viewTimestamp) && !PartitionHeader.isReservedKey(row.key());
             List<Key> unsettledKeys = listUnsettledKeys(replica, locators);
             changedPartitions.clear();
@@ -176,6 +183,15 @@ public final class PartitionLister {
                         keys.add(write.getKey());
                     }
                 });
+            }
+            // The client's scan withholds an expiry that an open decision extends.
+            for (Decision decision : replica.getRegisterState().getRegister().decisions()) {
+                Key key = decision.items().getFirst().key();
+                if (decision.extendedExpiry() <= getViewTimestamp()
+                        && locators.contains(key.getLocator())
+                        && key.compareTo(start) >= 0) {
+                    keys.add(key);
+                }
             }
             return keys;
         }

@@ -19,11 +19,15 @@ import io.causalkv.core.transaction.TransactionEvaluator;
 import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.consensus.Leadership;
+import io.causalkv.protocol.consensus.VoterSelector;
 import io.causalkv.protocol.message.ReadSet;
 import io.causalkv.protocol.message.WriteReport;
 import io.causalkv.protocol.model.Decision;
+import io.causalkv.protocol.model.Guard;
 import io.causalkv.protocol.model.ReadScope;
+import io.causalkv.protocol.model.VoterSet;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.WriteConflicts;
 import io.causalkv.protocol.read.LatestRead;
 import io.causalkv.protocol.read.PartitionLoader;
 import io.causalkv.protocol.request.AcceptedLossMarker;
@@ -43,6 +47,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Transactions of one partition that are evaluated in sequence within one event, and share one round and at most one decision. */
@@ -81,6 +86,7 @@ final class Cycle {
 
     private final TransactionEnvironment environment;
     private final LocalNode node;
+    private final Leadership leadership;
     private final Replica replica;
     private final PartitionLoader loader;
 
@@ -88,6 +94,7 @@ final class Cycle {
     private final long lossMicros;
 
     private final boolean hasLevel6;
+    private final boolean expectsAllVotes;
     private final GuardBuilder guards;
     private final List<Member> members = new ArrayList<>();
     private final SortedMap<Key, WriteItem> writesByKey = new TreeMap<>();
@@ -99,10 +106,12 @@ final class Cycle {
     private int workCount;
     private boolean isFull;
 
-    Cycle(TransactionEnvironment environment, Replica replica, PartitionLoader loader, Key firstKey) {
+    Cycle(TransactionEnvironment environment, Leadership leadership, PartitionLoader loader, Key firstKey) {
         this.environment = environment;
         node = environment.node();
-        this.replica = replica;
+        this.leadership = leadership;
+        replica = leadership.getReplica();
+        expectsAllVotes = leadership.getVoters().expectsAllVotes();
         this.loader = loader;
         lossMicros = AcceptedLossMarker.findPartitionLossMicros(node.state(), firstKey);
         hasLevel6 = FeatureLevels.hasLevel6(node.getMap());
@@ -181,14 +190,15 @@ final class Cycle {
         var clock = new EvaluationClock(
                 frontierMicros, Math.max(pending.recordStartTime(revision), context.getTimestamp()), revision);
         var rows = new PartitionRows(overlaid == null ? states : overlaid, hasAllFields, hasLevel6);
-        long versionFloor = hasLevel6 ? request.bounds().versionFloorMicros() : 0;
-        TransactionEvaluator.Evaluation evaluation = TransactionEvaluator.evaluateTransaction(
-                request.transaction(),
-                rows,
-                clock,
-                new DigestValidity(replica.getMinComplete(), replica.getPurgeHorizon()),
-                base -> ResultVersions.raiseVersion(
-                        ResultVersions.createVersion(replica, base, revision), versionFloor));
+        Function<Version, TransactionEvaluator.Evaluation> evaluator =
+                minVersion -> TransactionEvaluator.evaluateTransaction(
+                        request.transaction(),
+                        rows,
+                        clock,
+                        new DigestValidity(replica.getMinComplete(), replica.getPurgeHorizon()),
+                        base -> ResultVersions.raiseVersion(
+                                ResultVersions.createVersion(replica, base, revision), minVersion));
+        TransactionEvaluator.Evaluation evaluation = evaluator.apply(ResultVersions.NO_MINIMUM);
         if (clock.getAwaitedExpiry() != 0) {
             pending.setAwaitedExpiry(clock.getAwaitedExpiry());
             return new Refusal(
@@ -199,6 +209,13 @@ final class Cycle {
         if (evaluation.needsOtherFields()) {
             return searchFields(pending, states);
         }
+        List<WriteItem> unraisedWrites = evaluation.writes();
+        Version minVersion = selectMinVersion(request, unraisedWrites);
+        if (ResultVersions.hasLowerVersion(unraisedWrites, minVersion)) {
+            guards.addRaisedVersion(minVersion);
+            evaluation = evaluator.apply(minVersion);
+        }
+        List<WriteItem> writes = evaluation.writes();
         Context inherited = read.getInherited();
         if (clock.getPassedExpiry() > inherited.getTimestamp()) {
             inherited = environment.compactor().compactContext(inherited, clock.getPassedExpiry());
@@ -207,21 +224,68 @@ final class Cycle {
         }
         TransactionOutcome outcome = evaluation.outcome();
         long replyBytes = Math.max(0, outcome.countBytes() - RequestWeight.UNIT_BYTES);
-        boolean hasWrites = !evaluation.writes().isEmpty();
+        boolean hasWrites = !writes.isEmpty();
         refusal = refusal != null || outcome.isReplayed()
                 ? refusal
                 : AttemptChecks.checkMissingReceipt(request, replica, overlaid == null ? states : overlaid);
         refusal = refusal != null ? refusal : checkReplyMemory(replyBytes);
-        refusal = refusal != null || !hasWrites ? refusal : tryAddWrites(evaluation.writes(), session, inherited);
+        refusal = refusal != null ? refusal : checkImports(unraisedWrites);
+        refusal = refusal != null ? refusal : checkExtension(writes);
+        refusal = refusal != null || !hasWrites ? refusal : tryAddWrites(writes, session, inherited);
         if (refusal == null) {
             environment.replyBytes().addAndGet(pending.replaceReplyBytes(replyBytes));
             pending.setProvesAbsence(provesAbsence);
-            guards.addWrites(request, evaluation.writes(), rows, frontierMicros);
+            guards.addWrites(request, writes, new PartitionRows(states, hasAllFields, hasLevel6), frontierMicros);
             readKeys.addAll(scope.keys());
             readsWholePartition |= hasAllFields;
             members.add(new Member(pending, outcome, context, hasWrites, hasWrites || overlaid != null));
         }
         return refusal;
+    }
+
+    /**
+     * V6: a member that does not vote may have a batch that nobody has acknowledged, which its restart commits despite any guard. Results
+     * keep different versions only under a guard that all members support.
+     */
+    private Version selectMinVersion(Request.Transact request, List<WriteItem> writes) {
+        if (!hasLevel6) {
+            return ResultVersions.NO_MINIMUM;
+        }
+        Version floor = ResultVersions.createFloorVersion(request.bounds().versionFloorMicros());
+        Version common = ResultVersions.findCommonVersion(writes);
+        return floor.isNewerThan(common)
+                        || (expectsAllVotes && common.timestamp() > WriteConflicts.computeHorizon(node))
+                ? floor
+                : common;
+    }
+
+    /** No guard binds an import, so its versions must not lie between a base and a raised result either. */
+    private @Nullable Refusal checkImports(List<WriteItem> unraisedWrites) {
+        for (WriteItem write : unraisedWrites) {
+            Refusal refusal = ResultVersions.checkImports(node.state().getHolds(), write);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Refusal checkExtension(List<WriteItem> writes) {
+        return hasLevel6 && findExtendedExpiry(writes) != Versioned.NO_EXPIRY
+                ? leadership.getVoters().checkExtension()
+                : null;
+    }
+
+    private long findExtendedExpiry(List<WriteItem> writes) {
+        return ExtendedExpiry.findEarliest(
+                writes,
+                key -> LatestRead.findState(replica, loader, key),
+                node.state().getFrontier().getTimestamp());
+    }
+
+    /** See {@link ExtendedExpiry#findEarliest}. */
+    long findExtendedExpiry() {
+        return findExtendedExpiry(List.copyOf(writesByKey.values()));
     }
 
     /** Finds out whether the partition has a live field besides {@code states}, which are those of the transaction's scope. */
@@ -255,14 +319,18 @@ final class Cycle {
 
     /** Returns null if no member writes. */
     @Nullable
-    Decision createDecision(Leadership leadership) {
+    Decision createDecision(long extendedExpiry) {
         if (writesByKey.isEmpty()) {
             return null;
         }
         List<WriteItem> items = List.copyOf(writesByKey.values());
-        return leadership
-                .createDecision(replica.getMinComplete(), items, dependencies)
-                .withGuard(hasLevel6 ? guards.createGuard(items) : null);
+        VoterSelector voters = leadership.getVoters();
+        Guard guard = hasLevel6 ? guards.createGuard(items) : null;
+        VoterSet voterSet = guard != null && guards.hasMixedVersions()
+                ? voters.selectAllMembers()
+                : extendedExpiry == Versioned.NO_EXPIRY ? voters.selectQuorum() : voters.selectExtensionVoters();
+        Decision decision = leadership.createDecision(replica.getMinComplete(), items, dependencies, voterSet);
+        return hasLevel6 ? decision.withGuard(guard).withExtendedExpiry(extendedExpiry) : decision;
     }
 
     ReadSet createReadSet() {
@@ -291,10 +359,6 @@ final class Cycle {
         int itemCount = writesByKey.size();
         long byteCount = writeBytes;
         for (WriteItem item : items) {
-            Refusal refusal = ResultVersions.checkImports(node.state().getHolds(), item);
-            if (refusal != null) {
-                return refusal;
-            }
             WriteItem replaced = writesByKey.get(item.key());
             itemCount += replaced == null ? 1 : 0;
             byteCount += item.getByteCount() - (replaced == null ? 0 : replaced.getByteCount());

@@ -13,9 +13,11 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.WriteConflicts;
 import io.causalkv.protocol.state.Replica;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the bases of a cycle's results, from which the {@link Guard} of its decision follows. */
@@ -23,25 +25,40 @@ final class GuardBuilder {
     private final LocalNode node;
     private final Replica replica;
     private final Map<Key, Version> basesByKey = new HashMap<>();
+    /** Those to which results have been raised. The cycle's later results can inherit them, as from a partition tombstone. */
+    private final Set<Long> raisedTimestamps = new HashSet<>();
+
+    private boolean hasMixedVersions;
 
     GuardBuilder(LocalNode node, Replica replica) {
         this.node = node;
         this.replica = replica;
     }
 
-    /** Adds the {@code writes} of {@code request}, which has read {@code rows} at {@code timeMicros}. No plain write has the key of a receipt or a timer. */
+    void addRaisedVersion(Version version) {
+        raisedTimestamps.add(version.timestamp());
+    }
+
+    /** Adds the {@code writes} of {@code request}. {@code rows} are those before the cycle, read at {@code timeMicros}. No plain write has the key of a receipt or a timer. */
     void addWrites(Request.Transact request, List<WriteItem> writes, PartitionRows rows, long timeMicros) {
         Receipt receipt = request.transaction().receipt();
-        for (WriteItem write : writes) {
-            if (!PartitionHeader.isTimerKey(write.key())
-                    && (receipt == null || !receipt.key().equals(write.key()))) {
-                basesByKey.computeIfAbsent(
-                        write.key(),
-                        _ -> write.version().timestamp() == request.bounds().versionFloorMicros()
-                                ? computeUnraisedVersion(write, rows, timeMicros)
-                                : write.version());
-            }
+        List<WriteItem> guarded = writes.stream()
+                .filter(write -> !PartitionHeader.isTimerKey(write.key())
+                        && (receipt == null || !receipt.key().equals(write.key())))
+                .toList();
+        hasMixedVersions |= ResultVersions.hasLowerVersion(guarded, ResultVersions.findCommonVersion(guarded));
+        for (WriteItem write : guarded) {
+            basesByKey.computeIfAbsent(
+                    write.key(),
+                    _ -> raisedTimestamps.contains(write.version().timestamp())
+                            ? computeUnraisedVersion(write, rows, timeMicros)
+                            : write.version());
         }
+    }
+
+    /** Returns whether a batch can lie between the results of one transaction; see {@link ResultVersions#findCommonVersion}. */
+    boolean hasMixedVersions() {
+        return hasMixedVersions;
     }
 
     /** Returns null if no write that can still commit conflicts with the cycle's {@code writes}. */

@@ -3,10 +3,8 @@ package io.causalkv.protocol.transaction;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
-import io.causalkv.core.Versioned;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
-import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.consensus.Leadership;
@@ -14,7 +12,6 @@ import io.causalkv.protocol.message.ReadSet;
 import io.causalkv.protocol.message.WriteReport;
 import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.node.LocalNode;
-import io.causalkv.protocol.read.LatestRead;
 import io.causalkv.protocol.read.PartitionLoader;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.Replica;
@@ -112,23 +109,15 @@ final class PartitionQueue {
         }
         loader.startReads();
         // C4: a request that arrived after a round began must not rely on that round's reports.
-        Cycle repeated = repeats.isEmpty() ? null : evaluateRequests(repeats);
+        Cycle repeated = repeats.isEmpty() ? null : evaluateRequests(leadership, repeats);
         boolean isRepeat = repeated != null && !repeated.getMembers().isEmpty();
-        Cycle cycle = repeated != null && isRepeat ? repeated : evaluateRequests(arrivals);
+        Cycle cycle = repeated != null && isRepeat ? repeated : evaluateRequests(leadership, arrivals);
         int workCount = cycle.getWorkCount() + (repeated == null || isRepeat ? 0 : repeated.getWorkCount());
         if (cycle.getMembers().isEmpty()) {
             return workCount;
         }
-        Decision created = cycle.createDecision(leadership);
-        long extendedExpiry = created == null
-                ? Versioned.NO_EXPIRY
-                : ExtendedExpiry.findEarliest(
-                        created.items(),
-                        key -> LatestRead.findState(replica, loader, key),
-                        node.state().getFrontier().getTimestamp());
-        Decision decision = created != null && FeatureLevels.hasLevel6(node.getMap())
-                ? created.withExtendedExpiry(extendedExpiry)
-                : created;
+        long extendedExpiry = cycle.findExtendedExpiry();
+        Decision decision = cycle.createDecision(extendedExpiry);
         hasUnpublishedDecision = decision != null;
         addOpenDecisions(cycle, 1);
         // Plain writes that a second round would report are concurrent, and could delay it forever.
@@ -159,8 +148,8 @@ final class PartitionQueue {
         closeIfIdle();
     }
 
-    private Cycle evaluateRequests(Set<PendingTransaction> waiting) {
-        var cycle = new Cycle(environment, replica, loader, firstKey);
+    private Cycle evaluateRequests(Leadership leadership, Set<PendingTransaction> waiting) {
+        var cycle = new Cycle(environment, leadership, loader, firstKey);
         var refusals = new LinkedHashMap<PendingTransaction, Refusal>();
         var extended = new ArrayList<PendingTransaction>();
         UnseenWrites checked = null;

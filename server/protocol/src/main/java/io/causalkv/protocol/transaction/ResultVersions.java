@@ -4,6 +4,7 @@ import static io.causalkv.core.Invariants.checkInvariant;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
 import io.causalkv.core.WriteItem;
 import io.causalkv.protocol.model.Guard;
@@ -11,10 +12,14 @@ import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.HoldTable;
 import io.causalkv.protocol.state.Replica;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the versions of transactions' writes so that each directly follows its base, the version that the leader read. */
 final class ResultVersions {
+    static final Version NO_MINIMUM = new Version(0, 0);
+
     private ResultVersions() {}
 
     /**
@@ -33,13 +38,32 @@ final class ResultVersions {
         return version;
     }
 
+    /** V5: returns the lowest version above all plain writes up to {@code floorMicros}, which the session has left indeterminate. */
+    static Version createFloorVersion(long floorMicros) {
+        return floorMicros > 0 ? new Version(floorMicros, Guard.RAISED_ID) : NO_MINIMUM;
+    }
+
     /**
-     * V5: returns {@code version}, or the lowest above all plain writes up to {@code floorMicros}, which the session has left
-     * indeterminate. The decision's {@link Guard} keeps the writes between the two from being acknowledged.
+     * V6: returns the version that all of one transaction's {@code writes} need, so that no batch wins at only some of them. A header and its
+     * timer can have the present time, and raising the others to it would make every concurrent write conflict.
      */
-    static Version raiseVersion(Version version, long floorMicros) {
-        return floorMicros > 0 && version.timestamp() <= floorMicros
-                ? new Version(floorMicros, Guard.RAISED_ID, version.revision())
+    static Version findCommonVersion(List<WriteItem> writes) {
+        return writes.stream()
+                .filter(write -> !PartitionHeader.isHeaderKey(write.key()) && !PartitionHeader.isTimerKey(write.key()))
+                .map(write ->
+                        new Version(write.version().timestamp(), write.version().id()))
+                .max(Comparator.naturalOrder())
+                .orElse(NO_MINIMUM);
+    }
+
+    static boolean hasLowerVersion(List<WriteItem> writes, Version minVersion) {
+        return writes.stream().anyMatch(write -> minVersion.isNewerThan(write.version()));
+    }
+
+    /** The decision's {@link Guard} keeps the writes between {@code version} and {@code minVersion} from being acknowledged. */
+    static Version raiseVersion(Version version, Version minVersion) {
+        return minVersion.isNewerThan(version)
+                ? new Version(minVersion.timestamp(), minVersion.id(), version.revision())
                 : version;
     }
 

@@ -63,7 +63,7 @@ final class UnseenWrites {
             long bound = mayLackSettledWrites(leader, stream) ? stream.getSettledBound() : 0;
             for (Entry.Write write : uncovered) {
                 boolean isConflicting = guard != null
-                        && WriteConflicts.isGuardable(node, write.items())
+                        && WriteConflicts.isClientWrite(node, write.items())
                         && guard.conflictsWith(write.items())
                         && !isFencedOff(replica, stream, write.position());
                 for (WriteItem item : write.items()) {

@@ -11,6 +11,7 @@ import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.node.RebootFlag;
+import io.causalkv.protocol.node.WriteConflicts;
 import io.causalkv.protocol.read.GetService;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.VersionList;
@@ -41,6 +42,7 @@ final class LaterResults {
         return replica != null
                 // A session's write can have such a timestamp by chance.
                 && request.context().getMaxPosition() == 0
+                && !WriteConflicts.isClientWrite(node, request.items())
                 && (replica.getRegisterState().getRegister().isUsed()
                         || replica.listPeers().stream()
                                 .map(peer -> peers.findLatestStatus(peer.nodeId(), replica))

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,21 +158,31 @@ public final class TransactionChecker {
         }
     }
 
-    /** Checks that a decision and an atomic batch that took effect have one winner at all the keys that they share. */
+    /**
+     * Checks that an atomic batch that took effect has one winner at all the keys that it shares with a transaction, whose results have one
+     * revision. One that was acknowledged must not lie between two transactions of a decision either.
+     */
     private void checkBatches() {
         for (List<WriteItem> decision : decisionsOfSeveralKeys) {
-            var winningBatches = new HashSet<List<WriteRecord>>();
-            var losingBatches = new HashSet<List<WriteRecord>>();
-            for (WriteItem result : decision) {
-                for (WriteRecord write : ledger.getWrites(result.key())) {
-                    if (!write.isResult()
-                            && write.batch.stream().anyMatch(item -> item.wasAcknowledged() || item.wasRead)) {
-                        (write.getVersion().isNewerThan(result.version()) ? winningBatches : losingBatches)
-                                .add(write.batch);
-                        if (winningBatches.contains(write.batch) && losingBatches.contains(write.batch)) {
-                            throw createViolation(
-                                    "the %s batch %s splits the decision %s", write.outcome, write.batch, decision);
-                        }
+            checkBatches(decision, WriteRecord::wasAcknowledged);
+            decision.stream()
+                    .collect(Collectors.groupingBy(result -> result.version().revision()))
+                    .values()
+                    .forEach(results -> checkBatches(results, write -> write.wasRead));
+        }
+    }
+
+    private void checkBatches(List<WriteItem> results, Predicate<WriteRecord> hasTakenEffect) {
+        var winningBatches = new HashSet<List<WriteRecord>>();
+        var losingBatches = new HashSet<List<WriteRecord>>();
+        for (WriteItem result : results) {
+            for (WriteRecord write : ledger.getWrites(result.key())) {
+                if (!write.isResult() && write.batch.stream().anyMatch(hasTakenEffect)) {
+                    (write.getVersion().isNewerThan(result.version()) ? winningBatches : losingBatches)
+                            .add(write.batch);
+                    if (winningBatches.contains(write.batch) && losingBatches.contains(write.batch)) {
+                        throw createViolation(
+                                "the %s batch %s splits the results %s", write.outcome, write.batch, results);
                     }
                 }
             }

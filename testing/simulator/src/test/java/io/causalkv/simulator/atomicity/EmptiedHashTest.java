@@ -196,6 +196,8 @@ final class EmptiedHashTest {
     private void assertPutIsLeftToNode1(Context context) {
         Request.Write put = hash.createWrite(context, List.of("new"), List.of());
         assertRefusal(hash.cluster.sendRequest(2, put), ErrorCode.REPLICA_BEHIND);
+        // The end of the expiry needs the vote of node 2 too.
+        hash.cluster.setDropFilter((_, _, _) -> false);
         Context written = hash.cluster.sendWrite(1, put);
         hash.cluster.runFor(10 * SECOND);
 

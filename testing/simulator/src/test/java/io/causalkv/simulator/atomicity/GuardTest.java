@@ -24,6 +24,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.support.ScriptedCluster;
 import io.causalkv.simulator.support.TransactionCluster;
@@ -33,6 +34,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -285,14 +287,26 @@ class GuardTest {
         cluster.assertValueEverywhere(CURRENCY, "1");
     }
 
-    /** The guard does not order the batch's new field with the partition tombstone. */
     @Test
-    void isExpectedToFailToKeepABatchWholeBesideATransactionThatDeletesItsPartition() {
+    void refusesABatchThatWouldHalfSurviveATransactionThatDeletesItsPartition() {
         cluster.runTransaction(0, Transaction.of(new Step.DeletePartition(KEY)));
-        cluster.sendWrite(2, batch);
 
-        cluster.assertValueEverywhere(PRICE, null);
-        cluster.assertValueEverywhere(CURRENCY, "batch");
+        assertRefusalEverywhere(batch);
+        cluster.sendWrite(2, createBatch("later"));
+        assertValues("later", "later");
+    }
+
+    @Test
+    void refusesAClientsPutWhoseTimestampIsInTheRangeOfAnImport() {
+        Request.Write otherPut = cluster.createWrite(PRICE, "other");
+        cluster.runFor(10 * MILLISECOND);
+        runAfterFailure(cluster.createWrite(PRICE, "failed"));
+        long timestamp = otherPut.version().timestamp();
+        PurgeHold hold = PurgeHold.createActive("catalog", "", timestamp - MILLISECOND, timestamp + MILLISECOND, 1);
+        cluster.nodes.getNode(0).runAction(protocol -> protocol.getPurgeHolds().mergeHold(hold));
+        cluster.runFor(5 * SECOND);
+
+        assertRefusalEverywhere(otherPut);
     }
 
     @Test
@@ -305,23 +319,31 @@ class GuardTest {
         }
     }
 
-    @Test
-    void abortsABatchThatAFenceHasWithheldWhileItsOriginWasDown() {
-        logAndCrash(batch, 5 * SECOND);
+    /** The origin cannot know whether the batch was acknowledged, so its restart commits it. The last downtime outlasts the guard. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "5, false", "5, true", "50, true"})
+    void keepsATransactionWholeBesideABatchOfACrashedOrigin(int downtimeSeconds, boolean stopsOtherMember) {
+        logAndCrash(batch, downtimeSeconds * SECOND);
         cluster.runTransaction(0, PUT_BOTH);
-        cluster.runFor(10 * SECOND);
+        if (stopsOtherMember) {
+            cluster.injectFault(NodeAction.KILL, (downtimeSeconds + 3) * SECOND, 1);
+        }
+        cluster.runFor((downtimeSeconds + 10) * SECOND);
 
         assertValues("transaction", "transaction");
     }
 
-    /** Without a fence, the origin cannot know whether the batch was acknowledged, so its restart commits it. */
     @Test
-    void isExpectedToFailToKeepATransactionWholeBesideABatchOfAnOriginThatRestartsAtOnce() {
-        logAndCrash(batch, 2 * SECOND);
+    void keepsATransactionWholeIfTheOriginOfABatchCrashesDuringItsRound() {
+        cluster.setDropFilter((senderId, _, _) -> senderId == 2);
+        cluster.startRequest(2, batch);
+        cluster.runFor(10 * MILLISECOND);
+        cluster.injectFault(NodeAction.KILL, 2 * SECOND, 2);
+        cluster.setDropFilter((_, _, _) -> false);
         cluster.runTransaction(0, PUT_BOTH);
         cluster.runFor(10 * SECOND);
 
-        assertValues("transaction", "batch");
+        assertValues("transaction", "transaction");
     }
 
     /** Node 2 logs {@code write}, sends it to nobody, and is down for {@code downtimeMicros}. */

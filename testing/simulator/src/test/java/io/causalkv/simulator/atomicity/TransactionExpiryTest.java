@@ -31,11 +31,13 @@ import io.causalkv.simulator.support.TransactionCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions beside the expiry of an item or of a partition's fields. */
@@ -245,6 +247,66 @@ class TransactionExpiryTest {
         assertThat(cluster.getValue(1, FIELD, Context.EMPTY)).isEqualTo("5");
     }
 
+    /** Node 2 misses the round. If {@code isLeftOut}, it has been down, so that the extension does not need its vote. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    @SuppressWarnings("FutureReturnValueIgnored") // The leader fails before it answers.
+    void showsNoExpiryThatAMissedDecisionOfAFailedLeaderExtends(boolean isHash, boolean isLeftOut) {
+        long expiry = createExpiringField(isHash, 10 * SECOND);
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.KILL, isLeftOut ? 4 * SECOND : MILLISECOND, 2);
+        cluster.runFor(3500 * MILLISECOND);
+        cluster.setDropFilter((senderId, receiverId, message) -> message instanceof PeerMessage.Consensus
+                && !(senderId == 0 && receiverId == 1)
+                && getTime() < expiry + 3 * SECOND);
+        cluster.startTransaction(0, createExtension(isHash));
+        cluster.runFor(100 * MILLISECOND);
+        cluster.injectFault(NodeAction.KILL, 60 * SECOND, 0);
+        runUntilTime(expiry + SECOND);
+
+        Reply reply = cluster.sendRequest(2, new Request.Get(0, FIELD, Context.EMPTY, Request.ReadMode.LATEST, true));
+        cluster.runFor(10 * SECOND);
+
+        TransactionCluster.assertRefusal(reply, ErrorCode.REPLICA_BEHIND);
+        assertThat(cluster.getValue(2, FIELD, Context.EMPTY)).isEqualTo(isLeftOut ? "5" : null);
+    }
+
+    /** The delays cover the time before and after the leader has detected the partition. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1200, 4000})
+    void refusesAnExtensionWhileAMemberIsInAnotherLiveHalf(int delayMillis) {
+        long expiry = createExpiringField(false, 8 * SECOND);
+        cluster.runFor(SECOND);
+        Set<Integer> otherHalf = Set.of(2, 4, 5);
+        cluster.setDropFilter(
+                (senderId, receiverId, _) -> otherHalf.contains(senderId) != otherHalf.contains(receiverId));
+        cluster.runFor(delayMillis * MILLISECOND);
+
+        assertThat(cluster.sendTransaction(0, createExtension(false))).isInstanceOf(Reply.Failure.class);
+        assertThat(cluster.runTransaction(0, INCREMENT).isApplied()).isTrue();
+
+        runUntilTime(expiry + SECOND);
+        assertThat(cluster.getValue(2, FIELD, Context.EMPTY)).isNull();
+        cluster.setDropFilter((_, _, _) -> false);
+        cluster.runFor(8 * SECOND);
+        cluster.assertValueEverywhere(FIELD, null);
+    }
+
+    @Test
+    void extendsAnExpiryWhileAMemberAndAnotherSiteAreDown() {
+        long expiry = createExpiringField(false, 6 * SECOND);
+        cluster.injectFault(NodeAction.KILL, 8 * SECOND, 2, 5);
+        cluster.runFor(100 * MILLISECOND);
+
+        assertThat(cluster.runTransaction(0, createExtension(false))
+                        .getLastResult()
+                        .number())
+                .isOne();
+
+        runUntilTime(expiry + 8 * SECOND);
+        cluster.assertValueEverywhere(FIELD, "5");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void showsTheExpiryOfACommittedExtensionThatStaysOpen(boolean isHash) {
@@ -297,10 +359,14 @@ class TransactionExpiryTest {
     }
 
     private long createExpiringField(boolean isHash) {
+        return createExpiringField(isHash, SECOND);
+    }
+
+    private long createExpiringField(boolean isHash, long timeToLiveMicros) {
         if (isHash) {
-            return createHash(SECOND);
+            return createHash(timeToLiveMicros);
         }
-        long expiry = getTime() + SECOND;
+        long expiry = getTime() + timeToLiveMicros;
         writeItems(List.of(FIELD), "5", expiry);
         return expiry;
     }
