@@ -90,7 +90,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
                 ? null
                 : new Emulator(emulation, loop, config.nodeId(), initialMap, storage, blockingExecutor);
         adminCommands = new AdminRegistry(loop);
-        admission = AdmissionControl.createControl(config.limits(), loop, metrics);
+        admission = AdmissionControl.createControl(config.limits(), security.isEnabled(), loop, metrics);
         frontend = new ClientFrontend(
                 loop,
                 admission,

@@ -28,7 +28,8 @@ class ReplyQueueTest implements ReplyQueue.Owner {
     private static final RespValue.ErrorReply OVERLOADED = RespErrors.createError(ErrorCode.OVERLOADED, "no memory");
 
     private final NodeLoop loop = new NodeLoop("unused", EventLoops.createHandlerFactory());
-    private final MemoryAccount memory = AdmissionControl.createControl(ServerLimits.DEFAULT, loop, new ServerMetrics())
+    private final MemoryAccount memory = AdmissionControl.createControl(
+                    ServerLimits.DEFAULT, false, loop, new ServerMetrics())
             .memory();
     private final CommandInput input = new CommandInput((_, _) -> null);
     private final ReplyQueue queue = new ReplyQueue(this, memory, memory.createCharge(_ -> {}));

@@ -19,8 +19,9 @@ public record AdmissionControl(
         MemoryAccount memory,
         RequestScheduler scheduler) {
 
-    public static AdmissionControl createControl(ServerLimits configured, NodeLoop loop, ServerMetrics metrics) {
-        AdmissionLimits limits = AdmissionLimits.deriveLimits(configured);
+    public static AdmissionControl createControl(
+            ServerLimits configured, boolean usesTls, NodeLoop loop, ServerMetrics metrics) {
+        AdmissionLimits limits = AdmissionLimits.deriveLimits(configured, usesTls);
         var clientConnections = new ConnectionQuota(limits.clientConnectionCount());
         return new AdmissionControl(
                 limits,
@@ -30,7 +31,8 @@ public record AdmissionControl(
                         limits.memoryBytes(),
                         limits.loneRequestBytes(),
                         TimeUnit.MILLISECONDS.toNanos(configured.stallTimeoutMillis()),
-                        clientConnections),
+                        clientConnections,
+                        usesTls),
                 new RequestScheduler(
                         loop,
                         metrics,

@@ -25,8 +25,10 @@ public record AdmissionLimits(
         int requestCount,
         long memoryBytes,
         long loneRequestBytes) {
-    /** A connection's objects take about 4 KiB, and an incomplete TLS record up to 16 KiB of direct memory. */
     private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
+
+    /** In direct memory, a connection can hold an incomplete record with its read buffers, and a decrypted one of 16 KiB. */
+    private static final int HEAP_BYTES_PER_TLS_CONNECTION = 64 << 10;
 
     private static final int HEAP_BYTES_PER_REQUEST = 8 << 10;
     private static final int HEAP_BYTES_PER_BUFFERED_BYTE = 8;
@@ -38,12 +40,14 @@ public record AdmissionLimits(
     private static final int MAX_HANDSHAKES = 1024;
 
     /** Returns the limits for this process. */
-    public static AdmissionLimits deriveLimits(ServerLimits configured) {
-        return deriveLimits(configured, Runtime.getRuntime().maxMemory(), DescriptorLimit.readProcessLimit());
+    public static AdmissionLimits deriveLimits(ServerLimits configured, boolean usesTls) {
+        return deriveLimits(configured, usesTls, Runtime.getRuntime().maxMemory(), DescriptorLimit.readProcessLimit());
     }
 
-    static AdmissionLimits deriveLimits(ServerLimits configured, long heapBytes, long descriptorCount) {
-        long affordableConnections = Math.min(descriptorCount / 2, heapBytes / HEAP_BYTES_PER_CONNECTION);
+    static AdmissionLimits deriveLimits(
+            ServerLimits configured, boolean usesTls, long heapBytes, long descriptorCount) {
+        long affordableConnections = Math.min(
+                descriptorCount / 2, heapBytes / (usesTls ? HEAP_BYTES_PER_TLS_CONNECTION : HEAP_BYTES_PER_CONNECTION));
         return new AdmissionLimits(
                 (int) Math.min(configured.maxConnections(), affordableConnections),
                 (int) Math.min(MAX_RESERVED_CONNECTIONS, descriptorCount / 32),

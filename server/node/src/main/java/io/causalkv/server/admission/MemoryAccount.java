@@ -35,6 +35,7 @@ public final class MemoryAccount {
     private final long loneRequestBytes;
     private final long stallTimeoutNanos;
     private final ConnectionQuota connections;
+    private final boolean usesTls;
 
     /** The charges that were positive at some time since the last check, so idle connections cost no CPU time. */
     private List<Charge> watchedCharges = new ArrayList<>();
@@ -44,7 +45,13 @@ public final class MemoryAccount {
     /** Whether a request has lacked the memory of other connections since the last check. They may hold just under the limit. */
     private boolean hasRefusedRequest;
 
-    MemoryAccount(long limitBytes, long loneRequestBytes, long stallTimeoutNanos, ConnectionQuota connections) {
+    MemoryAccount(
+            long limitBytes,
+            long loneRequestBytes,
+            long stallTimeoutNanos,
+            ConnectionQuota connections,
+            boolean usesTls) {
+        this.usesTls = usesTls;
         this.limitBytes = limitBytes;
         this.loneRequestBytes = loneRequestBytes;
         this.stallTimeoutNanos = stallTimeoutNanos;
@@ -68,6 +75,16 @@ public final class MemoryAccount {
     /** Returns what one connection may hold while the account is exhausted. */
     public int getGuaranteedBytes() {
         return Math.clamp(limitBytes / Math.max(1, connections.getCount()), MIN_GUARANTEED_BYTES, MAX_GUARANTEED_BYTES);
+    }
+
+    /** Returns the size of one read of a client's socket. An incomplete TLS record retains that buffer without a charge. */
+    int getMaxReadBytes() {
+        if (isExhausted()) {
+            return getGuaranteedBytes();
+        }
+        return usesTls
+                ? Math.clamp(limitBytes / Math.max(1, connections.getCount()), MIN_GUARANTEED_BYTES, Integer.MAX_VALUE)
+                : Integer.MAX_VALUE;
     }
 
     public long getLimitBytes() {

@@ -38,7 +38,7 @@ public final class ReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator 
 
             @Override
             public int guess() {
-                return !exempt && memory.isExhausted() ? Math.min(readBytes, memory.getGuaranteedBytes()) : readBytes;
+                return exempt ? readBytes : Math.min(readBytes, memory.getMaxReadBytes());
             }
 
             @Override

@@ -14,7 +14,7 @@ class MemoryAccountTest {
 
     private final ConnectionQuota connections = new ConnectionQuota(CONNECTION_COUNT);
     private final MemoryAccount memory =
-            new MemoryAccount(LIMIT_BYTES, 3 * LIMIT_BYTES, STALL_TIMEOUT_NANOS, connections);
+            new MemoryAccount(LIMIT_BYTES, 3 * LIMIT_BYTES, STALL_TIMEOUT_NANOS, connections, false);
 
     @Test
     void letsOneRequestAtATimeExceedTheLimit() {
@@ -45,6 +45,20 @@ class MemoryAccountTest {
         }
 
         assertThat(memory.getUsedBytes()).isBetween(LIMIT_BYTES, 2 * LIMIT_BYTES);
+    }
+
+    @Test
+    void boundsTheUnchargedReadBuffersOfAllTlsConnections() {
+        var tlsMemory = new MemoryAccount(LIMIT_BYTES, LIMIT_BYTES, STALL_TIMEOUT_NANOS, connections, true);
+        var channel = new EmbeddedChannel();
+        for (int index = 0; index < CONNECTION_COUNT; index++) {
+            assertThat(connections.tryAdmit(channel)).isTrue();
+        }
+        var handle = new ReadAllocator(tlsMemory, 256 << 10, 1).newHandle();
+
+        handle.lastBytesRead(256 << 10);
+
+        assertThat((long) CONNECTION_COUNT * handle.guess()).isLessThanOrEqualTo(LIMIT_BYTES);
     }
 
     @Test

@@ -54,7 +54,8 @@ class ClientFrontendTest {
     private LongFunction<Reply> replyFactory = id -> new Reply.Done(id, Context.EMPTY);
     private final NodeLoop loop = new NodeLoop("unused", EventLoops.createHandlerFactory());
     private final ServerMetrics metrics = new ServerMetrics();
-    private final AdmissionControl admission = AdmissionControl.createControl(ServerLimits.DEFAULT, loop, metrics);
+    private final AdmissionControl admission =
+            AdmissionControl.createControl(ServerLimits.DEFAULT, false, loop, metrics);
     private final ClientFrontend frontend =
             new ClientFrontend(loop, admission, metrics, this::handleSlowly, _ -> prefetchCount++);
 
@@ -252,7 +253,7 @@ class ClientFrontendTest {
             boolean sendsBytes, int stallTimeoutMillis, int expectedCloseCount) throws InterruptedException {
         var closeCount = new AtomicInteger();
         var limits = new ServerLimits(65_536, 65_536, 128L << 20, 32L << 20, stallTimeoutMillis, 100, 3_400, 1_700);
-        AdmissionControl control = AdmissionControl.createControl(limits, loop, metrics);
+        AdmissionControl control = AdmissionControl.createControl(limits, false, loop, metrics);
         ByteStream.Listener connection = new ClientFrontend(loop, control, metrics, this::handleSlowly, _ -> {})
                 .acceptConnection(
                         new StubByteStream(ByteBuf::release, closeCount::incrementAndGet),
@@ -276,7 +277,7 @@ class ClientFrontendTest {
     void excludesAPauseOfTheLoopFromBothStallTimeouts() throws InterruptedException {
         var closeCount = new AtomicInteger();
         var limits = new ServerLimits(65_536, 65_536, 128L << 20, 32L << 20, 1000, 100, 3_400, 1_700);
-        AdmissionControl control = AdmissionControl.createControl(limits, loop, metrics);
+        AdmissionControl control = AdmissionControl.createControl(limits, false, loop, metrics);
         var stream = new StubByteStream(ByteBuf::release, closeCount::incrementAndGet);
         stream.setBlocked(60_000_000_000L);
         new ClientFrontend(loop, control, metrics, this::handleSlowly, _ -> {})

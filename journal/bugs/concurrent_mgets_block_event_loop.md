@@ -1,0 +1,7 @@
+# Hundreds of concurrent large `MGET`s delay every other connection (open)
+
+- **Found by:** an independent tester (a model).
+- **How it shows:** 400 connections each send one `MGET` of 4,096 keys. A `PING` on another takes 2.3 to 2.8 s on a loaded host, against 0.1 s with 5 connections.
+- **Cause** (by reading): `RequestScheduler` gives each connection a turn, whatever that costs, and each such turn takes about 10 ms.
+- **Fix to try:** order the turns by the time that each connection has used, with its pending input as the first estimate.
+- **Test:** none. The tester's script judges a time.
