@@ -29,7 +29,7 @@ A decision of level 5 counts as validated.
 
 ## Two lost registers
 
-A copy of the register assumes that only one member has forgotten its votes. A lost disk therefore [counts as one until that copy is logged](bugs/old_disks_republish_dropped_decision.md).
+A copy of the register assumes that only one member has forgotten its votes. A lost disk therefore [counts as one until it has logged the answers](bugs/old_disks_republish_dropped_decision.md).
 
 ## Evidence
 

@@ -6,10 +6,13 @@ import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.model.Ballot;
 import io.causalkv.protocol.model.Decision;
 import io.causalkv.protocol.model.Register;
+import io.causalkv.protocol.model.ReplicaPhase;
 import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.OriginStream;
+import io.causalkv.protocol.state.RegisterState;
+import io.causalkv.protocol.state.Replica;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +60,25 @@ final class RegisterCopy {
                             node.disk().getUnverifiedTimeMicros()));
             return true;
         }
+        logAnswers();
         return false;
+    }
+
+    /**
+     * A member that has lost its disk counts as rebuilt only once it has logged the answers. That cannot wait for the peers' watermarks,
+     * which it may reach only after its own stream has continued.
+     */
+    private void logAnswers() {
+        Replica replica = group.replica();
+        if (replica.getPhase() == ReplicaPhase.RECOVERING
+                && !replica.getRegisterState().hasLoggedAnswers()
+                && watermarksByPeerId.keySet().containsAll(group.peerIds())) {
+            Shard shard = replica.getShard();
+            node.commits()
+                    .stageRecord(new LogRecord.RegisterCopied(
+                            shard.id(), shard.rangeEpoch(), uniteRegisters(), RegisterState.UNVERIFIED));
+            node.commits().runAfterCommit(replica.getRegisterState()::recordLoggedAnswers);
+        }
     }
 
     /** A peer's clean votes are not this member's. As a proposer, it may have forgotten a validation, which only those votes prove. */

@@ -103,11 +103,12 @@ public final class StreamRecovery {
     }
 
     /**
-     * C8: a copy of the register assumes that no other member has forgotten a vote. A lost disk therefore counts as one until that copy
-     * is logged, so that the loss of a second disk is reported.
+     * C8: a copy of the register assumes that no other member has forgotten a vote. A lost disk therefore counts as one until the answers
+     * are logged, so that the loss of a second disk is reported.
      */
     private boolean mayLackVotes(Replica replica) {
         return replica.getPhase() == ReplicaPhase.RECOVERING
+                && !replica.getRegisterState().hasLoggedAnswers()
                 && !replica.getRegisterState().isVerified(node.disk().getUnverifiedTimeMicros())
                 && peers.collectKnownStatuses(replica).values().stream().anyMatch(ReplicaStatus::hasUsedRegister);
     }

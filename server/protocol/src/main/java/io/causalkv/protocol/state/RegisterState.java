@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The durable {@link Register} of a replica, and whether it is <em>verified</em>: known to include all that the member has promised and accepted. */
 public final class RegisterState {
-    private static final long UNVERIFIED = -1;
+    /** The {@code bootId} of a copy that does not verify the register. */
+    public static final long UNVERIFIED = -1;
 
     /** The {@code bootId} of a machine that has not rebooted since the node's first start. */
     private static final long FIRST_BOOT_ID = 0;
@@ -23,6 +24,8 @@ public final class RegisterState {
     private final GuardIndex guards = new GuardIndex();
     private Register register = Register.UNUSED;
     private long verifiedBootId = UNVERIFIED;
+    /** See {@link #hasLoggedAnswers}. Not logged. */
+    private boolean hasLoggedAnswers;
 
     /** See {@link #findForgottenThrough}. Not logged. */
     private long forgottenThrough;
@@ -55,6 +58,15 @@ public final class RegisterState {
         return verifiedBootId == bootId;
     }
 
+    /** Returns whether the register includes those of all peers since its disk was lost, although it may not be verified yet. */
+    public boolean hasLoggedAnswers() {
+        return hasLoggedAnswers;
+    }
+
+    public void recordLoggedAnswers() {
+        hasLoggedAnswers = true;
+    }
+
     /** Returns the register's part of {@link ReplicaStatus#extensions}. */
     TaggedFields getStatusFields() {
         if (statusFields == null) {
@@ -84,6 +96,7 @@ public final class RegisterState {
     void handlePhaseChange(Member self, ReplicaPhase previous, ReplicaPhase next) {
         if (next.mayLackAcknowledgedWrites()) {
             verifiedBootId = UNVERIFIED;
+            hasLoggedAnswers = false;
         } else if (self.isFounder() && previous == ReplicaPhase.COLLECTING && next == ReplicaPhase.COLLECTED) {
             verifiedBootId = Math.max(verifiedBootId, FIRST_BOOT_ID);
         }

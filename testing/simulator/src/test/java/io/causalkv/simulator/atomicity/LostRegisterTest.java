@@ -21,6 +21,8 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.ConsensusMessage;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.model.Watermarks;
+import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.SimulatedOperator;
@@ -28,6 +30,7 @@ import io.causalkv.simulator.support.ScriptedCluster;
 import io.causalkv.simulator.support.TransactionCluster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,6 +69,33 @@ class LostRegisterTest {
         assertThat(readInNewSession(cluster, APPLIED_RECEIPT_KEY)).isNotNull();
         assertThat(readInNewSession(cluster, DROPPED_RECEIPT_KEY)).isNull();
         assertThat(cluster.nodes.getNodes()).allMatch(SimulatedNode::hasRebuiltReplicas);
+    }
+
+    /** The answers require more of the wiped member's own stream than it has, as they do if a peer has closed a gap of that stream. */
+    @Test
+    void resumesTheStreamOfAWipedMemberBeforeItReachesThePeersWatermarks() {
+        var cluster = TransactionCluster.startWithLeader(ProtocolConfig.DEFAULT);
+        long position = cluster.nodes.getClusterTimeMicros() + SECOND;
+        cluster.nodes.setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                return message instanceof PeerMessage.Consensus consensus
+                                && consensus.body() instanceof ConsensusMessage.CopyReply reply
+                        ? new PeerMessage.Consensus(
+                                consensus.shard(),
+                                new ConsensusMessage.CopyReply(
+                                        reply.copyId(),
+                                        reply.register(),
+                                        List.of(new Watermarks(2, position, position))))
+                        : message;
+            }
+        });
+
+        replaceDisk(cluster, NodeAction.WIPE, 2);
+
+        assertThat(cluster.nodes.getNode(2).hasRebuiltReplicas()).isTrue();
+        assertThat(cluster.nodes.getNode(2).getProtocol().getInspector().isVoter(KEY))
+                .isTrue();
     }
 
     private static byte @Nullable [] readInNewSession(TransactionCluster cluster, Key key) {
