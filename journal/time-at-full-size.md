@@ -112,20 +112,20 @@ Percentages of the event loops' samples, for seven survivors and five returning 
 | **µs of the request path for each served request** | 4.8; 5.1 | 4.9; 5.3 | 5.2; 6.4 | **10.9; 14.1** | 24; 28 |
 
 **A wrong guess:** that catch-up starves the requests, as it does on one machine with one node a site. Here requests keep their share of the loop through the heal, and the walk of the row cache takes 2 to 4%.
-A scheduling rule alone can return at most the catch-up's 7 to 10%.
+All catch-up work is 7 to 10% of a survivor's loop, so delaying it alone would return little, and keep the gaps open for longer (reasoned, not run).
 
 ## The bottlenecks, in order
 
-1. **Gap checks double the cost of a request in the heal.** The survivors serve 3.6 million requests a second before it, and 0.8 to 1.2 million eight to ten seconds after it, when about 700 gaps are open. Their rate recovers as the gaps close.
+1. **Gap checks double the cost of a request in the heal.** The survivors serve 3.6 million requests a second before it, and 0.8 to 1.3 million eight to ten seconds after it, when about 700 gaps are open. Their rate recovers as the gaps close.
    The checks are 15% of the loop within requests: `UnverifiedLimits.truncateFrontier` 5.5, `addGapDots` and `addOperandDots` 4.6, `GapTable.containsDot` 3.6, and `LostWriteCheck` 1.0. They take 1% otherwise. Three quarters of the avoidable refusals follow the heal.
 2. **Returning nodes take over 20 s to become useful,** which sets both the length of bottleneck 1 and the convergence. In seconds 4 to 20 after the heal each serves 1,500 to 1,700 requests a second and sheds twice as many; after 26 s it serves half of its usual rate.
-   Compilers take 1.33 cores of a machine, and a loop waits for a CPU as long as it runs. Iterations take 25 ms, of which requests get 1 ms. The 40 nodes left the frontier 47; 53 times, mostly as laggards, and started 1,450; 1,300 catch-ups for 860 gaps.
+   Compilers take 1.33 cores of a machine, and a loop waits for a CPU as long as it runs. Iterations take up to 31 ms, of which requests get 1 ms. The 40 nodes left the frontier 47; 53 times, mostly as laggards, and started 1,450; 1,300 catch-ups for 860 gaps.
    All nodes changed routes 12,000 times. Their links carried 30 MB/s of 140.
 3. **The outage alone exceeds the survivors' capacity** by 9 to 11%. Loops are occupied for 90% of the time at all sites, and requests get 39% of their CPU time. What the outage adds to a loop is larger contexts, 7 points, nearly all
    in `ContextCodec.readNodeSet` and `writeNodeSet`, and ticks and change lists, 5 points. Of a loop's 13 to 17 µs for each request, 5 to 6 serve it. The largest cost is outside the node: a machine sends 17,000 to 23,000 packets a second through its tunnel.
 4. **A survivor can stay nearly useless for a whole outage.** In run A four nodes served 400 to 2,700 requests a second instead of 40,000, and shed 11,000 to 14,000, from 4 s after the fault until the returning nodes connected.
    Their loops ran for 75% of the time, with iterations of 6 to 26 ms and little kernel time; the one traced in detail had no parked request and no unusual stolen time. Two had left the frontier as laggards before the fault. None was profiled, so the cause is unknown.
-5. **The first five seconds of the outage serve 2.5 to 2.7 million operations a second.** Requests fall to 28% of a loop at an unchanged cost, since ticks and change lists take 13% and Netty's buffer allocator 9%. Compilers take half a core, and iterations take up to 7 ms.
+5. **The first five seconds of the outage serve 2.5 to 2.7 million operations a second.** Requests fall to 28% of a loop at an unchanged cost. Ticks and change lists take 13%, and Netty's buffer allocator 9%. Compilers take half a core, and iterations take up to 7 ms.
 6. **Clients spend time on their backlog,** but are not the limit: a generator's threads run for 50 to 60% of the time. In the heal of run A, the timers of operations take 29% of that.
 
 The check of one history took 20 to 25 minutes on one core of the collector, with 32 GB of memory and 10 GB of swap.
