@@ -71,9 +71,9 @@ export function createSessionMiddleware(
       // A received token is set again, since a parallel response may expire it.
       const cookies = createCookies(token);
       const expired = received.filter(({ name }) => !cookies.has(name)).map(({ name }) => `${name}=; Max-Age=0; ${cookieAttributes}`);
-      for (const header of [...cookies.values(), ...expired]) {
-        response.appendHeader("Set-Cookie", header);
-      }
+      // appendHeader would modify an array that the application has passed, and may pass to other users' responses.
+      const ownHeaders = [response.getHeader("Set-Cookie") ?? []].flat().map(String);
+      response.setHeader("Set-Cookie", [...ownHeaders, ...cookies.values(), ...expired]);
     });
     next();
   };

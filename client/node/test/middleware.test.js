@@ -43,6 +43,7 @@ const HANDLERS = {
     response.setHeader("Set-Cookie", "theme=dark").end();
   },
   set_cookie: (response) => response.writeHead(200, { "Set-Cookie": "theme=dark" }).end(),
+  shared_headers: (response) => response.writeHead(200, { "Set-Cookie": Object.freeze(["theme=dark"]) }).end(),
   exception: () => Promise.reject(new Error("the handler has failed")),
   exception_in_stream: (response, next) =>
     Readable.from(generateBody(() => writeKey().then(HANDLERS.exception)))

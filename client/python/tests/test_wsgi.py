@@ -53,6 +53,9 @@ class WsgiTest(unittest.TestCase):
         status = {"empty": "204 No Content", "redirect": "302 Found", "error_status": "409 Conflict"}.get(ending, "200 OK")
         if ending == "exception":
             raise LookupError("the handler has failed")
+        if ending == "shared_headers":
+            start_response(status, tuple(HEADERS))
+            return [b"saved"]
         write_data = start_response(status, HEADERS)
         match ending:
             case "empty" | "redirect":
