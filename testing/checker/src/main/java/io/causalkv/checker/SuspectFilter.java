@@ -158,7 +158,7 @@ final class SuspectFilter {
         } else if (preload > order.getSource(ordinal)) {
             int[] chain = {writes.getRow(preload), row};
             findings.addViolation(ViolationType.VERSION_ORDER, row, "a write is older than the preload", () -> chain);
-        } else if (indeterminateRow != NONE && timestamp <= rows.getTimestamp(indeterminateRow)) {
+        } else if (indeterminateRow != NONE && !followsIndeterminateWrite(row, indeterminateRow)) {
             int[] chain = {indeterminateRow, row};
             findings.addViolation(
                     ViolationType.VERSION_ORDER,
@@ -166,6 +166,14 @@ final class SuspectFilter {
                     "a write's timestamp is not above that of its session's indeterminate write",
                     () -> chain);
         }
+    }
+
+    /** The write time of a transaction's result does not order it, so at a shared key its row's timestamp counts. */
+    private boolean followsIndeterminateWrite(int row, int indeterminateRow) {
+        long timestamp = rows.getKey(row) == rows.getKey(indeterminateRow)
+                ? rows.getTimestamp(row)
+                : rowVersions.getWriteTime(rows, row);
+        return timestamp > rows.getTimestamp(indeterminateRow);
     }
 
     private void filterRead(SiteClocks clocks, int position, int row) {

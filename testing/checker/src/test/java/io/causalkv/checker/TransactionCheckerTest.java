@@ -87,6 +87,19 @@ class TransactionCheckerTest {
     }
 
     @Test
+    void findsAResultBelowAFailedPutOfItsSession() throws IOException {
+        String put = "{'type':'put','session':'x:1:0x:T:2010','start_us':5,'end_us':8,'key':'x','timestamp':6,"
+                + "'version_id':-1,'outcome':'indeterminate'}";
+        String transaction = formatTransaction(10, 30, "x:1:0", "x:T:20");
+        String read = formatSnapshot("x:6:0").replace("'version_id':0", "'version_id':-1");
+
+        assertThat(checkLines(put.replace("T", "1"), transaction.replace("T", "1"), read))
+                .containsExactly(ViolationType.VERSION_ORDER);
+        assertThat(checkLines(put.replace("T", "6"), transaction.replace("T", "6"), formatSnapshot("x:6:20")))
+                .isEmpty();
+    }
+
+    @Test
     void findsAWriteSkew() throws IOException {
         assertThat(checkLines(
                         formatTransaction(10, 30, "x:1:0", "y:1:20"), formatTransaction(11, 30, "y:1:0", "x:1:21")))

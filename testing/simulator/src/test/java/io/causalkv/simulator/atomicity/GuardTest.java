@@ -17,6 +17,7 @@ import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.AttemptBounds;
@@ -344,6 +345,28 @@ class GuardTest {
         cluster.runFor(10 * SECOND);
 
         assertValues("transaction", "transaction");
+    }
+
+    /** The restart commits the put while nobody knows the outcome of the transaction, whose leader has failed after its round. */
+    @Test
+    void isExpectedToFailToHideAFailedPutThatARecoveredTransactionHasNotSeen() {
+        Request.Write failedPut = cluster.createWrite(PRICE, "failed");
+        logAndCrash(failedPut, 2 * SECOND);
+        cluster.setDropFilter((senderId, _, message) -> senderId != 0 && message instanceof PeerMessage.Consensus);
+        var bounds = new AttemptBounds(failedPut.version().timestamp(), 0, 0);
+        var swap = new Transaction(
+                List.of(new Condition.ValueEquals(PRICE, encodeText("put"))),
+                List.of(new Step.Put(PRICE, encodeText("transaction"))));
+        cluster.startRequest(0, new Request.Transact(0, swap, Context.EMPTY, 0, bounds));
+        cluster.runFor(100 * MILLISECOND);
+        cluster.injectFault(NodeAction.KILL, 60 * SECOND, 0);
+        cluster.runFor(6 * SECOND);
+
+        assertThat(cluster.getValue(1, PRICE, Context.EMPTY)).isEqualTo("failed");
+
+        cluster.setDropFilter((_, _, _) -> false);
+        cluster.runFor(5 * SECOND);
+        assertThat(cluster.getValue(1, PRICE, Context.EMPTY)).isEqualTo("transaction");
     }
 
     /** Node 2 logs {@code write}, sends it to nobody, and is down for {@code downtimeMicros}. */
