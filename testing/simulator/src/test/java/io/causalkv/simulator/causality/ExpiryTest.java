@@ -28,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -228,6 +229,22 @@ class ExpiryTest {
 
         assertThat(writer.getValue(KEY).isFound()).isTrue();
         assertThat(cluster.getFrontierLagMicros(0)).isBetween(0L, SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void addsTheMarginOnceAfterARebootWithClocksBehindTheLogs(int seed) {
+        putValue(KEY, HOUR);
+        cluster.runFor(2 * SECOND);
+        cluster.injectFault(new Fault.ClockSkew(-40 * SECOND), HOUR, 0, 1, 2, 3, 4, 5);
+        var random = new Random(seed);
+        for (int id = 0; id < 6; id++) {
+            cluster.injectFault(Fault.NodeAction.POWER_LOSS, SECOND + random.nextInt(2500) * MILLISECOND, id);
+        }
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.getDiagnostics(0).timeMicros() - cluster.getCluster().getTrueTimeMicros())
+                .isLessThan(60 * SECOND);
     }
 
     @Test
