@@ -69,7 +69,7 @@ final class CookieRequest extends HttpServletRequestWrapper {
 
         @Override
         public void onError(AsyncEvent event) {
-            session.updateCookies(true);
+            session.prepareErrorResponse();
         }
 
         @Override
@@ -103,7 +103,7 @@ final class CookieRequest extends HttpServletRequestWrapper {
             try {
                 target.onError(wrapEvent(event));
             } finally {
-                session.updateCookies(true);
+                session.prepareErrorResponse();
             }
         }
 

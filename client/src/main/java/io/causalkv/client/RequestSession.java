@@ -8,16 +8,18 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** The session of one HTTP request through all of its dispatches, and the cookies that its response has so far. Thread-safe. */
 final class RequestSession {
-    static final String SET_COOKIE = "Set-Cookie";
+    /** A call that can commit the response. */
+    interface Output {
+        void sendOutput() throws IOException;
+    }
 
     private final SessionCookies cookies;
     private final String cookieHeader;
@@ -28,8 +30,17 @@ final class RequestSession {
     private @Nullable Session session;
     private @Nullable SessionState exportedState;
     private List<String> headers = List.of();
-    private final Set<String> earlierHeaders = new HashSet<>();
-    private boolean areHeadersSet;
+
+    /** Why no cookie can hold {@code exportedState}. */
+    private @Nullable CausalKvException exportFailure;
+
+    private final CookieHeaders responseCookies = new CookieHeaders();
+
+    /** Whether the container has ignored the last update. */
+    private boolean isUpdatePending;
+
+    /** The output that waits for that update. */
+    private final Queue<Output> deferredOutput = new ArrayDeque<>();
 
     RequestSession(SessionCookies cookies, HttpServletRequest request, ServletResponse wrappedResponse) {
         this.cookies = cookies;
@@ -66,47 +77,80 @@ final class RequestSession {
      * @param mayBeReset whether the response may have lost the earlier ones
      */
     synchronized void updateCookies(boolean mayBeReset) {
-        if (session == null || response == null || response.isCommitted()) {
-            return;
-        }
-        SessionState state = session.copyState();
-        boolean hasChanged = exportedState == null
-                || !exportedState.getContext().equals(state.getContext())
-                || exportedState.getVersionFloor() != state.getVersionFloor();
-        if (!hasChanged && !mayBeReset && areHeadersSet) {
-            return;
-        }
-        if (hasChanged) {
-            try {
-                headers = cookies.createSetCookieHeaders(session, cookieHeader);
-            } catch (CausalKvException e) {
-                sendError(response, e);
-                return;
-            }
-            exportedState = state;
-        }
-        var allHeaders = new ArrayList<>(response.getHeaders(SET_COOKIE));
-        allHeaders.removeAll(earlierHeaders);
-        allHeaders.addAll(headers);
-        earlierHeaders.addAll(headers);
-        if (!allHeaders.isEmpty()) {
-            response.setHeader(SET_COOKIE, allHeaders.get(0));
-            for (String header : allHeaders.subList(1, allHeaders.size())) {
-                response.addHeader(SET_COOKIE, header);
-            }
-        }
-        // Some containers ignore headers during an include in their own response too.
-        areHeadersSet = response.getHeaders(SET_COOKIE).containsAll(headers);
-    }
-
-    /** An error page resumes the session of the request's cookies. */
-    private void sendError(HttpServletResponse target, CausalKvException cause) {
-        session = null;
-        exportedState = null;
         try {
-            target.sendError(HttpServletResponse.SC_SERVICE_UNAVAILABLE, cause.getMessage());
+            tryUpdateCookies(mayBeReset);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** As {@link #updateCookies}. Returns false if the container ignores the update at present, so that output must be deferred. */
+    synchronized boolean tryUpdateCookies(boolean mayBeReset) throws IOException {
+        isUpdatePending = session != null
+                && response != null
+                && !response.isCommitted()
+                && !trySetCookies(session, response, mayBeReset || isUpdatePending);
+        if (!isUpdatePending) {
+            sendDeferredOutput();
+        }
+        return !isUpdatePending;
+    }
+
+    synchronized void deferOutput(Output output) {
+        deferredOutput.add(output);
+    }
+
+    synchronized void sendDeferredOutput() throws IOException {
+        while (!deferredOutput.isEmpty()) {
+            deferredOutput.remove().sendOutput();
+        }
+    }
+
+    synchronized void discardDeferredOutput() {
+        deferredOutput.clear();
+    }
+
+    /** Updates the cookies before the container handles an exception, for which it may clear the headers. */
+    synchronized void prepareErrorResponse() {
+        updateCookies(true);
+        if (session != null && response != null && !response.isCommitted() && !isUpdatePending) {
+            responseCookies.storeCookies(response, headers);
+        }
+    }
+
+    private boolean trySetCookies(Session current, HttpServletResponse target, boolean mayBeAbsent) throws IOException {
+        SessionState state = current.copyState();
+        if (exportedState == null
+                || !exportedState.getContext().equals(state.getContext())
+                || exportedState.getVersionFloor() != state.getVersionFloor()) {
+            try {
+                headers = cookies.createSetCookieHeaders(current, cookieHeader);
+                exportFailure = null;
+            } catch (CausalKvException e) {
+                exportFailure = e;
+            }
+            exportedState = state;
+        } else if (!mayBeAbsent) {
+            return true;
+        }
+        return exportFailure == null
+                ? responseCookies.replaceCookies(target, headers)
+                : trySendError(target, exportFailure);
+    }
+
+    /** An error page resumes the session of the request's cookies. It can run within {@code sendError}. */
+    private boolean trySendError(HttpServletResponse target, CausalKvException cause) throws IOException {
+        Session failedSession = session;
+        SessionState failedState = exportedState;
+        session = null;
+        exportedState = null;
+        discardDeferredOutput();
+        target.sendError(HttpServletResponse.SC_SERVICE_UNAVAILABLE, cause.getMessage());
+        if (target.getStatus() == HttpServletResponse.SC_SERVICE_UNAVAILABLE || target.isCommitted()) {
+            return true;
+        }
+        session = failedSession;
+        exportedState = failedState;
+        return false;
     }
 }

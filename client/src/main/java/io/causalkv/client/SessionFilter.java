@@ -56,6 +56,13 @@ public final class SessionFilter implements Filter {
         // Closing it sets the cookies of a response without a body, also after an exception.
         try (var wrapped = new CookieResponse((HttpServletResponse) response, getState(request))) {
             chain.doFilter(new CookieRequest(httpRequest, wrapped, getState(request)), wrapped);
+        } catch (Throwable e) {
+            try {
+                getState(request).prepareErrorResponse();
+            } catch (RuntimeException suppressed) {
+                e.addSuppressed(suppressed);
+            }
+            throw e;
         }
     }
 

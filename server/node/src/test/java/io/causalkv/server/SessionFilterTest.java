@@ -8,6 +8,13 @@ import io.causalkv.client.SessionCookies;
 import io.causalkv.client.SessionFilter;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.core.Key;
+import io.undertow.Undertow;
+import io.undertow.server.HttpHandler;
+import io.undertow.server.handlers.PathHandler;
+import io.undertow.servlet.Servlets;
+import io.undertow.servlet.api.DeploymentInfo;
+import io.undertow.servlet.api.DeploymentManager;
+import io.undertow.servlet.util.ImmediateInstanceFactory;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
@@ -19,6 +26,7 @@ import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -45,10 +53,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The filter in Tomcat. The query of a request selects how its handler ends the response. */
+/** The filter in Tomcat and in Undertow. The query of a request selects how its handler ends the response. */
 @Tag("process")
 class SessionFilterTest {
-    private static final List<String> CONTEXT_PATHS = List.of("/plain", "/error-page");
+    private static final List<String> CONTEXT_PATHS =
+            List.of("/plain", "/error-page", "/undertow/plain", "/undertow/error-page");
     private static final AtomicReference<String> LAST_TOKEN = new AtomicReference<>();
     private static final AtomicReference<Session> LAST_SESSION = new AtomicReference<>();
 
@@ -61,6 +70,7 @@ class SessionFilterTest {
     private static TestCluster cluster;
     private static CausalKvClient client;
     private static Tomcat tomcat;
+    private static Undertow undertow;
 
     @BeforeAll
     static void startServers(@TempDir Path directory) throws Exception {
@@ -71,14 +81,57 @@ class SessionFilterTest {
         tomcat.setPort(0);
         tomcat.getConnector().setProperty("address", "127.0.0.1");
         var oversizedCookies = new SessionCookies(client, "ckv", Duration.ofDays(1), "Path=/" + "x".repeat(4096));
+        var undertowPaths = new PathHandler();
         for (String path : CONTEXT_PATHS) {
-            addShop(path, new SessionFilter(client));
-            addShop(path + "/oversized_cookie", new SessionFilter(oversizedCookies));
+            addShop(undertowPaths, path, new SessionFilter(client));
+            addShop(undertowPaths, path + "/oversized_cookie", new SessionFilter(oversizedCookies));
+            addShop(undertowPaths, path + "/oversized_include", new SessionFilter(oversizedCookies));
         }
         tomcat.start();
+        undertow = Undertow.builder()
+                .setIoThreads(1)
+                .setWorkerThreads(4)
+                .addHttpListener(0, "127.0.0.1", undertowPaths)
+                .build();
+        undertow.start();
     }
 
-    private static void addShop(String path, SessionFilter sessionFilter) {
+    private static void addShop(PathHandler undertowPaths, String path, SessionFilter sessionFilter)
+            throws ServletException {
+        if (path.startsWith("/undertow")) {
+            undertowPaths.addPrefixPath(path, deployUndertowShop(path, sessionFilter));
+        } else {
+            addTomcatShop(path, sessionFilter);
+        }
+    }
+
+    private static HttpHandler deployUndertowShop(String path, SessionFilter sessionFilter) throws ServletException {
+        DeploymentInfo deployment = Servlets.deployment()
+                .setClassLoader(SessionFilterTest.class.getClassLoader())
+                .setContextPath(path)
+                .setDeploymentName(path)
+                .addServlet(
+                        Servlets.servlet("shop", ShopServlet.class, new ImmediateInstanceFactory<>(new ShopServlet()))
+                                .addMapping("/*")
+                                .setAsyncSupported(true))
+                .addFilter(
+                        Servlets.filter("late-write", Filter.class, new ImmediateInstanceFactory<>(LATE_WRITE_FILTER))
+                                .setAsyncSupported(true))
+                .addFilterUrlMapping("late-write", "/timeout/*", DispatcherType.REQUEST)
+                .addFilter(Servlets.filter("session", Filter.class, new ImmediateInstanceFactory<>(sessionFilter))
+                        .setAsyncSupported(true));
+        for (DispatcherType type : DispatcherType.values()) {
+            deployment.addFilterUrlMapping("session", "/*", type);
+        }
+        if (path.contains("/error-page")) {
+            deployment.addErrorPage(Servlets.errorPage("/error"));
+        }
+        DeploymentManager manager = Servlets.newContainer().addDeployment(deployment);
+        manager.deploy();
+        return manager.start();
+    }
+
+    private static void addTomcatShop(String path, SessionFilter sessionFilter) {
         Context context = tomcat.addContext(path, null);
         Tomcat.addServlet(context, "shop", new ShopServlet()).setAsyncSupported(true);
         context.addServletMappingDecoded("/*", "shop");
@@ -101,6 +154,7 @@ class SessionFilterTest {
 
     @AfterAll
     static void stopServers() throws Exception {
+        undertow.stop();
         tomcat.stop();
         tomcat.destroy();
         client.close();
@@ -123,18 +177,26 @@ class SessionFilterTest {
 
         List<String> headers = response.headers().allValues("Set-Cookie");
         assertThat(response.statusCode()).isEqualTo(expectedStatus);
-        assertThat(headers.contains("theme=dark")).isEqualTo(!ending.equals("reset"));
-        if (ending.equals("oversized_cookie")) {
+        boolean isResetByUndertow = contextPath.startsWith("/undertow")
+                && List.of("exception", "dispatch_exception").contains(ending);
+        assertThat(headers.contains("theme=dark")).isEqualTo(!ending.equals("reset") && !isResetByUndertow);
+        if (ending.equals("include_overflow")) {
+            assertThat(response.body()).isEqualTo("<html>" + "x".repeat(100_000) + "</html>");
+        }
+        if (ending.startsWith("oversized")) {
             assertThat(headers).containsExactly("theme=dark");
-            assertThat(response.body()).doesNotContain("saved");
+            assertThat(response.body()).doesNotContain("saved", "xxx");
             return;
         }
         String token = ending.equals("many_writes") ? LAST_SESSION.get().exportToken() : LAST_TOKEN.get();
         assertThat(headers)
-                .filteredOn(header -> header.startsWith("ckv."))
+                .filteredOn(header -> header.startsWith("ckv.") && !(isResetByUndertow && header.contains("Max-Age=0")))
                 .singleElement()
                 .asString()
-                .contains("=" + token + ";");
+                .contains("=" + token + ";", "Max-Age=2592000", "HttpOnly")
+                .containsIgnoringCase("; Secure")
+                .containsPattern("; [Pp]ath=/;")
+                .matches(header -> isResetByUndertow || header.contains("SameSite=Lax"));
     }
 
     /** On a slow machine, the wait for replication can end first. */
@@ -178,7 +240,9 @@ class SessionFilterTest {
     }
 
     private static HttpResponse<String> sendRequest(String contextPath, String query, String cookies) throws Exception {
-        int port = tomcat.getConnector().getLocalPort();
+        int port = contextPath.startsWith("/undertow")
+                ? ((InetSocketAddress) undertow.getListenerInfo().getFirst().getAddress()).getPort()
+                : tomcat.getConnector().getLocalPort();
         var uri = URI.create("http://127.0.0.1:" + port + contextPath + "/" + query + "/?" + query);
         try (HttpClient browser = HttpClient.newHttpClient()) {
             return browser.send(
@@ -202,7 +266,19 @@ class SessionFilterTest {
             DispatcherType dispatcherType = request.getDispatcherType();
             if (dispatcherType == DispatcherType.INCLUDE || dispatcherType == DispatcherType.FORWARD) {
                 writeKey(SessionFilter.getSession(request));
-                response.getWriter().print("x".repeat(query.equals("include_overflow") ? 100_000 : 1));
+                response.getWriter()
+                        .print("x"
+                                .repeat(
+                                        query.equals("include_overflow") || query.equals("oversized_include")
+                                                ? 100_000
+                                                : 1));
+            }
+            if (dispatcherType == DispatcherType.ASYNC && query.equals("dispatch_exception")) {
+                writeKey(SessionFilter.getSession(request));
+                throw new IllegalStateException("the dispatch has failed");
+            }
+            if (dispatcherType == DispatcherType.ERROR && query.equals("exception")) {
+                writeKey(SessionFilter.getSession(request));
             }
             if (dispatcherType != DispatcherType.REQUEST || query.equals("unused")) {
                 return;
@@ -246,6 +322,18 @@ class SessionFilterTest {
                     response.getWriter().print("<html>");
                     response.setHeader("Set-Cookie", "theme=dark");
                 }
+                case "length_header", "length_added", "length_int", "length_int_added" -> {
+                    response.getOutputStream().write(1);
+                    writeKey(session);
+                    switch (query) {
+                        case "length_header" -> response.setHeader("Content-Length", "1");
+                        case "length_added" -> response.addHeader("content-length", "1");
+                        case "length_int" -> response.setIntHeader("Content-Length", 1);
+                        default -> response.addIntHeader("Content-Length", 1);
+                    }
+                }
+                case "oversized_include" ->
+                    request.getRequestDispatcher("/fragment").include(request, response);
                 case "forward" -> request.getRequestDispatcher("/fragment").forward(request, response);
                 case "include", "include_overflow" -> {
                     response.getWriter().print("<html>");
@@ -259,7 +347,7 @@ class SessionFilterTest {
         private static void endAsynchronously(String ending, AsyncContext context, Session session) {
             switch (ending) {
                 case "async" -> startTask(context, session, context::complete);
-                case "dispatch" -> startTask(context, session, context::dispatch);
+                case "dispatch", "dispatch_exception" -> startTask(context, session, context::dispatch);
                 case "exception_in_stream" -> {
                     // Tomcat ends the response of a failed task only at the timeout.
                     context.setTimeout(3000);
