@@ -14,6 +14,14 @@ export function mayWrite(commands: Command[]): boolean {
   return commands.some((command) => !READ_NAMES.has(String(command[0]).toUpperCase()));
 }
 
+/** Returns the names of the commands and their first key, which together determine what they can wait for at a node. */
+export function classifyCommands(commands: Command[]): { names: string; key: string } {
+  const names = commands.map((command) => String(command[0]).toUpperCase());
+  const index = names[0] === "MULTI" ? 1 : 0;
+  const key = commands[index]?.[names[index]?.startsWith("EVAL") ? 3 : 1] ?? "";
+  return { names: [...new Set(names)].join(" "), key: key.length > MAX_KEY_BYTES ? "" : String(key) };
+}
+
 /** Returns the arguments of SESSION RUN from the token on. */
 export function listArguments(tokens: string[], commands: Command[]): RedisArgument[] {
   return [tokens.join("."), ...commands.flatMap((command) => [String(command.length), ...command])];

@@ -1,5 +1,6 @@
 import { CausalKvError } from "./errors.js";
 import type { Session } from "./session.js";
+import { SharedTask } from "./shared-task.js";
 
 /** Each parallel response leaves a cookie, and a web server refuses a request whose cookies exceed its limit. */
 const SHORT_TOKEN_LENGTH = 230;
@@ -18,14 +19,13 @@ export class CookieToken {
   #exportCount = 0;
   #settledExportIndex = 0;
 
-  #lastCompaction: Promise<unknown> = Promise.resolve();
-  #queuedCompaction: Promise<boolean> | undefined;
+  readonly #compaction = new SharedTask((deadline) => this.#compactToken(deadline));
 
   constructor(session: Session, fitsCookies: (token: string) => boolean) {
     this.#session = session;
     this.#fitsCookies = fitsCookies;
     this.#settledToken = session.exportToken();
-    session.beforeSettle = (isWrite) => this.#coverCommand(isWrite);
+    session.beforeSettle = (isWrite, deadline) => this.#coverCommand(isWrite, deadline);
   }
 
   getToken(): string {
@@ -33,23 +33,22 @@ export class CookieToken {
     return this.#fitsCookies(token) ? token : this.#settledToken;
   }
 
-  async #coverCommand(isWrite: boolean): Promise<CausalKvError | undefined> {
+  async #coverCommand(isWrite: boolean, deadline: number): Promise<CausalKvError | undefined> {
     const token = this.#session.exportToken();
     if (token === this.#settledToken || (token.length <= this.#shortLength && this.#trySettleToken(token, ++this.#exportCount))) {
       return undefined;
     }
-    // A compaction in progress lacks this command's token.
-    this.#queuedCompaction ??= this.#lastCompaction.then(() => this.#compactToken());
-    this.#lastCompaction = this.#queuedCompaction;
-    return (await this.#queuedCompaction)
+    const isCovered = await this.#compaction
+      .awaitNextRun(deadline)
+      .catch(() => this.#trySettleToken(this.#session.exportToken(), ++this.#exportCount));
+    return isCovered
       ? undefined
       : new CausalKvError("TOO_MANY_DEPENDENCIES", "the session's token does not fit the browser's cookies", true, isWrite);
   }
 
-  async #compactToken(): Promise<boolean> {
-    this.#queuedCompaction = undefined;
+  async #compactToken(deadline: number): Promise<boolean> {
     const exportIndex = ++this.#exportCount;
-    const token = await this.#session.compactToken();
+    const token = await this.#session.compactToken(deadline);
     if (token.length > SHORT_TOKEN_LENGTH) {
       // In an outage, each further command would wait in vain.
       this.#shortLength = token.length + SHORT_TOKEN_LENGTH;

@@ -18,6 +18,10 @@ export class CausalKvError extends Error {
   }
 }
 
+export function createTimeoutError(wasSent: boolean): CausalKvError {
+  return new CausalKvError("TIMEOUT", "no reply within timeoutMilliseconds", true, wasSent);
+}
+
 /** Parses an error reply. Any other error is a failure of the connection, which is indeterminate if `wasSent`. */
 export function convertError(error: unknown, wasSent = false): CausalKvError {
   if (error instanceof CausalKvError) {

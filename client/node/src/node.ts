@@ -1,14 +1,12 @@
 import { Connection, type ConnectionOptions, checkConnectionOptions } from "./connection.js";
 import { CausalKvError } from "./errors.js";
+import { Pool } from "./pool.js";
 
 /** The longest round trip of a usable node. */
 export const PROBE_MILLISECONDS = 500;
 
 const PROBE_TIMEOUT_MILLISECONDS = 2000;
 const MIN_MICROS_PER_MILLISECOND = 999;
-
-/** Replies keep their order, so a slow command delays the others on its connection. Above this count, commands share one. */
-const MAX_CONNECTION_COUNT = 32;
 
 export interface Probe {
   readonly startTime: number;
@@ -17,8 +15,8 @@ export interface Probe {
 
 /** The connections to one node, and its probes. */
 export class Node {
+  readonly pool: Pool;
   readonly #createConnection: () => Connection;
-  #connections: Connection[] = [];
   #probeConnection: Connection | undefined;
   #probe: Probe | undefined;
   #answerTime = Number.NEGATIVE_INFINITY;
@@ -27,6 +25,7 @@ export class Node {
   constructor(url: string, options: ConnectionOptions) {
     checkConnectionOptions(url, options);
     this.#createConnection = () => new Connection(url, options);
+    this.pool = new Pool(this.#createConnection);
   }
 
   /** Returns the milliseconds since the last successful probe. */
@@ -50,31 +49,10 @@ export class Node {
     return this.#probe;
   }
 
-  selectConnection(): Connection {
-    const idle = this.#connections.find((connection) => connection.pendingCount === 0 && connection.isOpen);
-    if (idle) {
-      return idle;
-    }
-    this.#connections = this.#connections.filter((connection) => connection.isOpen);
-    if (this.#connections.length >= MAX_CONNECTION_COUNT) {
-      return this.#connections.reduce((best, other) => (other.pendingCount < best.pendingCount ? other : best));
-    }
-    const created = this.#createConnection();
-    this.#connections.push(created);
-    return created;
-  }
-
-  closeIdleConnections(): void {
-    for (const connection of this.#connections.filter(({ pendingCount }) => pendingCount === 0)) {
-      connection.close();
-    }
-  }
-
   /** Fails the pending commands and the probe. Later ones open new connections. */
   closeConnections(): void {
-    for (const connection of [...this.#connections, this.#probeConnection]) {
-      connection?.close();
-    }
+    this.pool.closeConnections();
+    this.#probeConnection?.close();
   }
 
   async #runProbe(): Promise<Node> {

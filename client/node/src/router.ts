@@ -1,11 +1,10 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { ErrorReply, type RedisArgument, type TypeMapping } from "redis";
-import { type Command, listArguments, listPrepareArguments, mayWrite } from "./calls.js";
-import { CausalKvError, convertError } from "./errors.js";
+import { type Command, classifyCommands, listArguments, listPrepareArguments, mayWrite } from "./calls.js";
+import { awaitBefore } from "./deadlines.js";
+import { CausalKvError, convertError, createTimeoutError } from "./errors.js";
 import { type Node, PROBE_MILLISECONDS } from "./node.js";
-
-/** A node whose reply takes this long is probed. */
-const LATE_REPLY_MILLISECONDS = 250;
+import { type Call, LATE_REPLY_MILLISECONDS } from "./pool.js";
 
 /** A command can overwrite writes from up to 500 ms after its time, and a node checks for later transactions only after 1 s. */
 const INDETERMINATE_MILLISECONDS = 1000;
@@ -26,6 +25,8 @@ export class Router {
   readonly #localNodes: Node[];
   readonly #nodes: Node[];
   readonly #timeout: number;
+  /** The selections in progress, by their preferred node. The first selection has none. */
+  readonly #selections = new Map<Node | undefined, Promise<Node>>();
   #boundNode: Node | undefined;
   #localProbeTime = Number.NEGATIVE_INFINITY;
   #isClosed = false;
@@ -34,16 +35,27 @@ export class Router {
     this.#localNodes = localNodes;
     this.#nodes = [...localNodes, ...fallbackNodes];
     this.#timeout = timeoutMilliseconds;
+    for (const node of this.#nodes) {
+      node.pool.onLateReply = () => this.#checkLateNode(node);
+    }
+  }
+
+  /** Returns the deadline of a command that begins now. It covers all of the command's waits, calls and repetitions. */
+  createDeadline(): number {
+    return performance.now() + this.#timeout;
   }
 
   /** Runs one command or one MULTI block. An indeterminate error is returned only when no later write can lose to the command. */
-  async runCommands(tokens: string[], commands: Command[], typeMapping?: TypeMapping): Promise<Outcome> {
+  async runCommands(tokens: string[], commands: Command[], deadline: number, typeMapping?: TypeMapping): Promise<Outcome> {
     if (/^(AT|REPEATED)$/i.test(tokens.join("."))) {
       return { tokens, reply: new CausalKvError("TOKEN_INVALID", "token is a keyword of SESSION RUN", false) };
     }
     let callArguments = listArguments(tokens, commands);
     const isWrite = mayWrite(commands);
-    const deadline = performance.now() + this.#timeout;
+    const { names, key } = classifyCommands(commands);
+    const createCall = (subcommand: string, rest: RedisArgument[]): Call => {
+      return { arguments: ["SESSION", subcommand, ...rest], kind: `${subcommand} ${names}`, key, deadline, typeMapping };
+    };
     let mayHaveRun = false;
     let failedNode: Node | undefined;
     let callTime = "";
@@ -57,15 +69,15 @@ export class Router {
       try {
         node = await this.#getNode(deadline);
         if (isWrite && !mayHaveRun) {
-          const preparation = await this.#prepareWrite(node, listPrepareArguments(tokens, commands), deadline, typeMapping);
+          const preparation = await this.#prepareWrite(node, createCall("PREPARE", listPrepareArguments(tokens, commands)));
           [callTime, counts] = [String(preparation[0]), preparation[1]];
           // The write and the session depend on what was counted, at whichever node the write succeeds.
           callArguments = listArguments(preparation[2] ? [String(preparation[2])] : tokens, commands);
           attemptTime = performance.now();
         }
-        const call = ["SESSION", "RUN", ...(isWrite ? ["AT", callTime] : []), ...(mayHaveRun ? ["REPEATED"] : []), ...callArguments];
+        const call = createCall("RUN", [...(isWrite ? ["AT", callTime] : []), ...(mayHaveRun ? ["REPEATED"] : []), ...callArguments]);
         isWriteSent = isWrite;
-        const [token, replies] = (await this.#sendCall(node, call, deadline, typeMapping)) as [RedisArgument, unknown[]];
+        const [token, replies] = (await this.#sendCall(node, call)) as [RedisArgument, unknown[]];
         const reply = replies.at(-1);
         if (!(reply instanceof ErrorReply)) {
           return { tokens: [String(token)], reply: counts ?? reply };
@@ -106,9 +118,9 @@ export class Router {
    * Returns the time for all attempts of a write, its counts, and the token of their reads. The last two may be null. The time comes from
    * the node, after the call has begun. An earlier one would lose to acknowledged writes, and shorten a time to live.
    */
-  async #prepareWrite(node: Node, callArguments: RedisArgument[], deadline: number, typeMapping?: TypeMapping): Promise<unknown[]> {
+  async #prepareWrite(node: Node, call: Call): Promise<unknown[]> {
     try {
-      return (await this.#sendCall(node, ["SESSION", "PREPARE", ...callArguments], deadline, typeMapping)) as unknown[];
+      return (await this.#sendCall(node, call)) as unknown[];
     } catch (error) {
       // A node of release 0.4.0 answers SESSION TIME only ten times a second.
       if (convertError(error).detail.startsWith("unknown subcommand")) {
@@ -118,33 +130,25 @@ export class Router {
     }
   }
 
-  async #sendCall(node: Node, call: RedisArgument[], deadline: number, typeMapping?: TypeMapping): Promise<unknown> {
+  #sendCall(node: Node, call: Call): Promise<unknown> {
     this.#checkOpen();
-    const connection = node.selectConnection();
-    let hasTimedOut = false;
-    const timer = setInterval(async () => {
-      hasTimedOut = performance.now() >= deadline;
-      if (hasTimedOut || (node.getProbeAge() > LATE_REPLY_MILLISECONDS && !(await this.#isStillBound(node, deadline)))) {
-        connection.close();
-      }
-    }, LATE_REPLY_MILLISECONDS);
-    try {
-      return await connection.sendCommand(call, typeMapping);
-    } catch (error) {
-      if (!connection.isOpen) {
-        // After a reboot of the node's host, each of the others would fail at its next use too.
-        node.closeIdleConnections();
-      }
-      throw hasTimedOut ? new CausalKvError("TIMEOUT", `no reply within timeoutMilliseconds=${this.#timeout}`, true, true) : error;
-    } finally {
-      clearInterval(timer);
+    if (performance.now() >= call.deadline) {
+      throw createTimeoutError(false);
+    }
+    return node.pool.sendCall(call);
+  }
+
+  /** Fails the calls at `node` if the client moves to another node, so that they are repeated there. */
+  async #checkLateNode(node: Node): Promise<void> {
+    if (node.getProbeAge() > LATE_REPLY_MILLISECONDS && !(await this.#isStillBound(node, this.createDeadline()))) {
+      node.pool.closeConnections();
     }
   }
 
   async #getNode(deadline: number): Promise<Node> {
     let node = this.#boundNode;
     if (!node || node.getProbeAge() >= MAX_PROBE_AGE_MILLISECONDS) {
-      node = await this.#selectNode(node ? [node] : this.#localNodes, deadline);
+      node = await this.#awaitSelection(node, deadline);
       this.#boundNode ??= node;
     }
     if (!this.#localNodes.includes(node) && performance.now() - this.#localProbeTime >= LOCAL_PROBE_INTERVAL_MILLISECONDS) {
@@ -163,21 +167,33 @@ export class Router {
 
   /** Returns false if `node` fails a probe and another node passes one. */
   #isStillBound(node: Node, deadline: number): Promise<boolean> {
-    return this.#selectNode([node], deadline).then(
+    return this.#awaitSelection(node, deadline).then(
       (selected) => selected === node,
       () => true,
     );
   }
 
+  /** All commands that wait for the same probes share one selection. */
+  #awaitSelection(preferredNode: Node | undefined, deadline: number): Promise<Node> {
+    let selection = this.#selections.get(preferredNode);
+    if (!selection) {
+      selection = this.#selectNode(preferredNode ? [preferredNode] : this.#localNodes).finally(() =>
+        this.#selections.delete(preferredNode),
+      );
+      this.#selections.set(preferredNode, selection);
+    }
+    return awaitBefore(selection, deadline, createProbeTimeoutError);
+  }
+
   /** Returns the first of `preferredNodes` to answer within PROBE_MILLISECONDS, or else binds to the first of all nodes to answer. */
-  async #selectNode(preferredNodes: Node[], deadline: number): Promise<Node> {
+  async #selectNode(preferredNodes: Node[]): Promise<Node> {
     this.#checkOpen();
     const startTime = Math.max(...preferredNodes.map((node) => node.startProbe().startTime));
     try {
-      return await awaitFirstAnswer(preferredNodes, Math.min(deadline, startTime + PROBE_MILLISECONDS));
+      return await awaitBefore(awaitFirstAnswer(preferredNodes), startTime + PROBE_MILLISECONDS, createProbeTimeoutError);
     } catch {
       this.#checkOpen();
-      this.#boundNode = await awaitFirstAnswer(this.#nodes, deadline);
+      this.#boundNode = await awaitFirstAnswer(this.#nodes);
       return this.#boundNode;
     }
   }
@@ -189,20 +205,17 @@ export class Router {
   }
 }
 
-function awaitFirstAnswer(nodes: Node[], deadline: number): Promise<Node> {
-  return new Promise((resolve, reject) => {
-    const timeoutError = new CausalKvError("UNREACHABLE", "no node is available: timed out", true);
-    const timer = setTimeout(reject, Math.max(0, deadline - performance.now()), timeoutError);
-    Promise.any(nodes.map((node) => node.startProbe().result))
-      .then(resolve, (aggregate: AggregateError) => {
-        const errors = aggregate.errors.map((error) => convertError(error));
-        const details = errors.map((error) => error.detail).join("; ");
-        reject(
-          errors.some((error) => error.isRetryable)
-            ? new CausalKvError("UNREACHABLE", `no node is available: ${details}`, true)
-            : errors[0],
-        );
-      })
-      .finally(() => clearTimeout(timer));
+function createProbeTimeoutError(): CausalKvError {
+  return new CausalKvError("UNREACHABLE", "no node is available: timed out", true);
+}
+
+/** Each probe has a timeout of its own. */
+function awaitFirstAnswer(nodes: Node[]): Promise<Node> {
+  return Promise.any(nodes.map((node) => node.startProbe().result)).catch((aggregate: AggregateError) => {
+    const errors = aggregate.errors.map((error) => convertError(error));
+    const details = errors.map((error) => error.detail).join("; ");
+    throw errors.some((error) => error.isRetryable)
+      ? new CausalKvError("UNREACHABLE", `no node is available: ${details}`, true)
+      : errors[0];
   });
 }

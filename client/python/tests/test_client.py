@@ -185,7 +185,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(session.hset(self.key, "a", 1), 1)
         self.direct.set(f"{self.key}-other", 1)
         session.import_token(self.direct.export_token())
-        session._compact_token()
+        session._past.compact_tokens()
 
         self.assertNotIn(".", session.export_token())
         self.assertEqual(session.get(f"{self.key}-other"), "1")
@@ -270,6 +270,36 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(CausalKvError, "TOKEN_INVALID"):
             self.client.open_session(token).get(self.key)
         self.assertEqual(self.client.open_session(token, discard_invalid_tokens=True).get(self.key), "1")
+
+    def test_running_command_does_not_undo_discard(self):
+        session = self.open_proxy_session()
+        session.set(self.key, "1")
+        self.proxy.convert_request = lambda data: (session.discard_token(), data)[1] if b"RUN" in data else data
+
+        session.get(self.key)
+
+        self.assertEqual(session.export_token(), "")
+
+    def test_command_carries_merge_of_many_tokens(self):
+        writers = [self.client.open_session() for _ in range(12)]
+        keys = [f"{self.key}-{index}" for index in range(len(writers))]
+        session, requests = self.open_proxy_session(), []
+        for writer, key in zip(writers, keys):
+            writer.set(key, "1")
+            session.import_token(writer.export_token())
+        self.proxy.convert_request = lambda data: (requests.append(data), data)[1]
+
+        self.assertEqual(session.mget(keys), ["1"] * len(keys))
+
+        self.assertEqual({request.count(b".") for request in requests if b"MGET" in request}, {0})
+
+    def test_all_calls_of_command_share_its_timeout(self):
+        client = self.enterContext(Client([self.proxy.url], timeout=2))
+        session = client.open_session(".".join(f"corrupt{index}" for index in range(5)), discard_invalid_tokens=True)
+        self.proxy.convert_request = lambda data: (time.sleep(0.7 * (b"RUN" in data)), data)[1]
+
+        with self.assertRaisesRegex(CausalKvError, r"(TIMEOUT|UNREACHABLE) \(retryable\)"):
+            session.get(self.key)
 
     def test_discards_token_that_is_a_keyword(self):
         for token in ("REPEATED", "at"):

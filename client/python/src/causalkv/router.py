@@ -33,7 +33,14 @@ class Router:
         self._bound_node: Node | None = None
         self._local_probe_time = -math.inf
 
-    def run_commands(self, tokens: Sequence[str], commands: Sequence[Command]) -> tuple[list[str], Any]:
+    def create_deadline(self) -> float:
+        """Returns the deadline of a command that begins now. It covers all of the command's waits, calls and repetitions."""
+        return time.monotonic() + self._timeout
+
+    def create_timeout_error(self, was_sent: bool) -> CausalKvError:
+        return CausalKvError("TIMEOUT", f"no reply within timeout={self._timeout} s", True, is_indeterminate=was_sent)
+
+    def run_commands(self, tokens: Sequence[str], commands: Sequence[Command], deadline: float) -> tuple[list[str], Any]:
         """Runs one command or one MULTI block.
 
         Returns the tokens that replace tokens, and the last reply or a CausalKvError. An indeterminate error is returned only
@@ -41,8 +48,9 @@ class Router:
         """
         if ".".join(tokens).upper() in ("AT", "REPEATED"):
             return list(tokens), CausalKvError("TOKEN_INVALID", "token is a keyword of SESSION RUN", False)
+        if time.monotonic() >= deadline:
+            return list(tokens), self.create_timeout_error(was_sent=False)
         arguments, is_write = list_arguments(tokens, commands), may_write(commands)
-        deadline = time.monotonic() + self._timeout
         backoff_seconds = 0.005
         may_have_run = False
         failed_node = None
@@ -102,7 +110,7 @@ class Router:
 
     def _check_late_reply(self, node: Node, deadline: float) -> None:
         if time.monotonic() >= deadline:
-            raise CausalKvError("TIMEOUT", f"no reply within timeout={self._timeout} s", True, is_indeterminate=True)
+            raise self.create_timeout_error(was_sent=True)
         if node.get_probe_age() > LATE_REPLY_SECONDS and not self._is_still_bound(node, deadline):
             raise CausalKvError("UNREACHABLE", "the node has stopped answering", True, is_indeterminate=True)
 

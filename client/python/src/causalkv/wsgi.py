@@ -64,7 +64,7 @@ class SessionMiddleware:
         if set(filter(None, session.export_token().split("."))) == set(received_tokens_by_name.values()):
             return []
         if len(session.export_token()) > _SHORT_TOKEN_LENGTH:
-            session._compact_token()
+            session._past.compact_tokens()
         # Parallel responses with equal tokens share one cookie. A received token is set again, since one of them may expire it.
         cookies = {
             f"{self._cookie_name}.{hashlib.sha256(token.encode()).hexdigest()[:16]}": f"{token}; Max-Age={self._max_age_seconds}"
