@@ -3,7 +3,7 @@
 - **Open.** Found by the simulator, in one of more than 1,300 `TRANSACTIONS` seeds.
 - **How it shows:** an origin logs a put, sends it to nobody, and crashes. A compare-and-set does not see the put, and its result is [raised above it](../guards.md). The leader fails after the round.
   The origin returns and commits the put. Gets return it until the next leader has published the result. No acknowledged write is lost, and the final value is right.
-- **Cause:** a gap commits its writes without regard to guards, and the result is not visible yet. Without a failure of the leader, none of 30 timings of the restart showed it.
+- **Cause:** a gap commits its writes without regard to guards, and the result is not visible yet. `RaceSeedTest` also showed it when the origin returned at once (seed 103835 at e1a6c3a2), but none of 30 scripted timings of the restart did.
 - **Test:** `GuardTest.isExpectedToFailToHideAFailedPutThatARecoveredTransactionHasNotSeen`.
 
 | fix | result |
