@@ -38,7 +38,7 @@ A member that lacks an extension reports the old expiry, and cannot tell that ca
 | **an extension needs the votes of all members, except one that the frontier has left out** | Chosen, with the statuses for a member that returns while the decision is open |
 
 A member that the frontier has left out learns so from that frontier, and counts it only as far as it has the writes (E1). That fails if it is in another live half, whose frontier caps this one's streams.
-The leader therefore refuses an extension while that member and the silent sites include a quorum of the failure groups. A decision names its voters, so the next leader drops one that such a voter lacks.
+The leader therefore refuses an extension while that member and the silent sites include a quorum of the failure groups. With four groups, that is any outage of two: each pair can run a frontier, so the leader cannot tell it from a partition. A decision names its voters, so the next leader drops one that such a voter lacks.
 A member whose time has reached the old expiry gives no clean vote, because it may have reported that expiry.
 
 `RaceSeedTest` found four gaps in the first versions of this rule:

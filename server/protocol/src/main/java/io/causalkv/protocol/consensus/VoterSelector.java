@@ -76,7 +76,8 @@ public final class VoterSelector {
                         ErrorCode.NOT_ENOUGH_REPLICAS,
                         "the transaction extends an expiry that node " + peer.nodeId() + " may still report, and node "
                                 + node.id() + " does not reach it",
-                        true);
+                        // The frontier soon leaves a silent member out, but a partition may last.
+                        frontier.getReportingNodes().contains(peer.nodeId()));
             }
         }
         return null;

@@ -293,6 +293,19 @@ class TransactionExpiryTest {
     }
 
     @Test
+    void refusesAnExtensionAtOnceInALastingPartition() {
+        createExpiringField(false, 60 * SECOND);
+        cluster.injectFault(NodeAction.KILL, 60 * SECOND, 2, 4, 5);
+        cluster.runFor(4 * SECOND);
+        long startMicros = getTime();
+
+        TransactionCluster.assertRefusal(
+                cluster.sendTransaction(0, createExtension(false)), ErrorCode.NOT_ENOUGH_REPLICAS);
+
+        assertThat(getTime() - startMicros).isLessThan(500 * MILLISECOND);
+    }
+
+    @Test
     void extendsAnExpiryWhileAMemberAndAnotherSiteAreDown() {
         long expiry = createExpiringField(false, 6 * SECOND);
         cluster.injectFault(NodeAction.KILL, 8 * SECOND, 2, 5);
