@@ -30,6 +30,8 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | a version floor below the context | a negative floor field in a token of format 2, also at level 5, since release 0.4.0 ignores it | [a transaction wins over its session's failed writes](bugs/token_drops_version_floor.md) |
 | open extensions | the tags 22 to 24 of a replica's status: the earliest extended expiry, and the register's version | a member that has missed an extension withholds the old expiry |
 | placeholder of a dropped extension | a decision with no voters and a quorum of 1 | its member withholds the expiry until the drop is chosen |
+| exclusions | log record type 74, peer message types 80 and 81, and the tags 30 and 31 of a replica's status | a restart [skips a long-dead peer](exclusions.md) |
+| awaited member | the tag 32 of a replica's status | a transaction's refusal names the node whose register a member still needs |
 | promised ballot | the tag 20 of a replica's status | an idle leader learns that it was deposed |
 | retained skipped ranges | the last byte 4 of a range, its range epoch, and the flags 1 (without limits) and 2 (hull). An envelope of rows can have a base version | [no range is forgotten](bugs/evicted_skipped_range_reads_stale.md) |
 | table files | RocksDB's format 6, and the empty file `store/level-6` | checksums cover the footer, the file and the offset |
@@ -58,5 +60,4 @@ These fixes of stale reads and refusals are designs, and the last column is reas
 | the simulator's untraced failures | not known | |
 | gaps that close for each stream | yes | a shard's `closedThrough` is a range with a new last byte. The origin's field stays the minimum |
 | the limit that marked a rollback | yes | a new last byte of a range, followed by that limit |
-| the exclusion of a peer that has long been silent | yes | a new log record type, tags of a replica's status for the exclusions and their echo, and a flag in a gap's `maxLimit` before the skipped members |
 | caps that are rounded down | no: a rounded cap is an ordinary cap | |

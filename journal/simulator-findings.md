@@ -401,6 +401,7 @@ A seed draws its kind by weight. The kinds on request run only with `--scenario`
 | `SITE_SESSION` | on request | Four of five users have no token. Their site's registrars restart, lose or roll back their records, are cut off and are replaced, while writes are stranded |
 | `VOLUME_FAULTS` | on request | Two members of a shard take writes while the others are down, some without their volumes. They are then remounted, wiped or removed by force. All nodes may restart, once or twice, with clocks up to an hour wrong. |
 | `HIDDEN_ROLLBACK` | on request | A node returns with an old disk while all nodes that followed its stream are down. Half of the seeds cap the member that acknowledged, and some restart all other nodes. |
+| `LONG_OUTAGE` | on request | One member is down until the others exclude it. They reboot or get images, also after it has returned to one of them in a partition. It has transactions |
 | `REPEATED_DAMAGE` | on request | Rounds of damaged blocks, logs and checkpoints and of lost or old disks, while replicas catch up, imports run and the topology changes. |
 | `AGED_CLUSTER` | on request | Ids after as many replacements as nodes, 2% of the nodes dead, a restart every 10 s and a pause every second; then both large groups fail, and all nodes restart. |
 | `ROUTINE_FAILURES` | on request | On the 12 reference sites, 1% of the nodes are dead and half as many slow; both large groups reboot, and return a minute apart. It always has transactions, users without a token, a feed and backups. |

@@ -17,3 +17,4 @@
 - **Fix to try:** at the limit, resume without a gap, and ignore the acknowledgments of unanswered members until the gaps close. A restart with undecided
   writes would still need a gap.
 - **Test:** `testing/known-bugs/run gap_limit_stops_writes`, which is expected to fail.
+- **With an excluded replica** a restart [leaves no gap](../exclusions.md), unless two arbiters restart with it. The case has three nodes, which exclude none.

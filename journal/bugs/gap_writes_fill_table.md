@@ -18,3 +18,4 @@
 - **Rejected on paper:** Storing the write once all answering members have committed it. One of them can return from an older image with the write
   undecided. A transfer would then take it past the write's requirement with neither the flag nor the row, which is a stale read. A safe fix needs a
   new kind of entry, which keeps the flag in the table and makes each transfer send the row.
+- **With an excluded replica** the gaps [close without it](../exclusions.md), so the writes settle (`LongOutageTest.closesTheGapsOfUndecidedWritesAndTheirRanges`). The case has three nodes, which exclude none.

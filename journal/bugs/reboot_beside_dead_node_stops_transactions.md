@@ -1,16 +1,10 @@
-# A reboot beside a long-dead node stops a shard's transactions, with three of four replicas serving (documented limit)
+# A reboot beside a long-dead node stopped a shard's transactions
 
-**Open.** Found by an independent tester (a model). No fix has been tried. The test is `testing/known-bugs/run reboot_beside_dead_node_stops_transactions`, which is expected to fail.
-
-**Kind** refusal.
-
-**Trigger** One of four replicas has been dead for 60 s, and `INCR` works. Another replica reboots and becomes ready.
-
-**Expected** `INCR` works with one replica down.
-**Got** `NOT_ENOUGH_REPLICAS (retryable, indeterminate)` for all 45 s of retries. Each attempt takes 2 s and each command 5 s. `SET` works. `status` shows three serving nodes, and names no shard without transactions.
-
-**Runs** 2 of 2. **Control** (only the process restarts) 0 of 1.
-
-**Cause** (reasoned) `RegisterCopy.tryFinish` needs an answer from every peer, also one that this node had stopped using before its reboot.
-
-**Fix to try** Log a silent peer's exclusion, and skip excluded peers. Until then, refuse at once as rejected, and show the shard and the awaited node in `status`.
+- **Found by:** an independent tester (a model), on node processes.
+- **How it showed:** One of four replicas had been dead for 60 s when another rebooted. `INCR` then got `NOT_ENOUGH_REPLICAS` as indeterminate, after 2 s for each attempt, for as long as the first was down.
+- **Cause:** `RegisterCopy` needed an answer from every peer, since the rebooted node may be an image that has forgotten what it told any of them.
+- **Fix:** At feature level 6 the members [exclude](../exclusions.md) a long-silent peer, and a restart skips it. Where a member still waits, the refusal is immediate and names both nodes.
+- **Cost:** A log record and two messages. A start must reach two arbiters, and the return of an excluded node takes one more round trip.
+- **Tests:** `LongOutageTest`, `ExcludedPeerImageTest` and the scenario `LONG_OUTAGE`.
+- **Still open** in a cluster of under five failure groups with under three nodes a site, where [no rule can also keep P4](../exclusions.md#clusters-without-arbiters), and in the [other cases](../exclusions.md#what-remains) without a confirmed exclusion.
+  `testing/known-bugs/run reboot_beside_dead_node_stops_transactions` has four nodes, and is expected to fail.

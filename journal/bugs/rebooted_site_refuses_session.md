@@ -11,3 +11,4 @@
   Writes are refused too. One that depended on the bound would be hidden, or would make its readers at all other sites be refused those shards.
 - **Tests:** `SiteSessionTest.refusesAStrandedDependencyAfterTheWholeSiteHasLostPower` and `keepsAStrandedDependencyThatWasReadUnderALeaseForReads`. `isExpectedToFailToWriteUntilTheHealAfterTheWholeSiteHasLostPower`
   and `testing/known-bugs/run rebooted_site_refuses_session` show what remains. The simulator's oracle exempts that by the injected faults (`RebootedLeaseGrantors`).
+- **With an excluded node** the site recovers, because its reboot [leaves no gap](../exclusions.md) (`LongOutageTest.writesWithoutATokenAfterTheOnlyNodeOfASiteHasRebooted`). The case has four nodes, which exclude none.

@@ -2,10 +2,13 @@ package io.causalkv.protocol.consensus;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.core.map.Member;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.node.RequiredPeers;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.recovery.LossMonitor;
 import io.causalkv.protocol.request.Refusal;
@@ -60,7 +63,7 @@ public final class ConsensusService {
     public @Nullable Refusal checkQuorum(Replica replica) {
         ConsensusGroup group = findOrCreateShard(replica).getGroup();
         return group.hasQuorumWith(peers::isResponsive)
-                ? null
+                ? checkVoters(group)
                 : Refusal.of(
                         ErrorCode.NOT_ENOUGH_REPLICAS,
                         "a transaction needs " + group.getQuorumSize() + " of the key's "
@@ -69,6 +72,37 @@ public final class ConsensusService {
                                         + group.peerIds().stream()
                                                 .filter(peers::isResponsive)
                                                 .count()));
+    }
+
+    /** Returns a refusal if a quorum needs a member whose {@link RegisterCopy} waits for a silent node, or null. */
+    private @Nullable Refusal checkVoters(ConsensusGroup group) {
+        int voterCount = 0;
+        int waitingId = RequiredPeers.NO_PEER;
+        for (Member member : group.replica().getShard().members()) {
+            if (findAwaitedId(group.replica(), member.nodeId()) != RequiredPeers.NO_PEER) {
+                waitingId = member.nodeId();
+            } else if (member.nodeId() == node.id()
+                    || (member.isParticipant() && peers.isResponsive(member.nodeId()))) {
+                voterCount++;
+            }
+        }
+        return voterCount >= group.getQuorumSize()
+                ? null
+                : Refusal.of(
+                        ErrorCode.NOT_ENOUGH_REPLICAS,
+                        "a transaction needs " + group.getQuorumSize() + " of the key's "
+                                + group.replica().getShard().members().size()
+                                + " replicas, and node " + waitingId
+                                + " has rebooted, joined or lost its disk, and cannot vote until node "
+                                + findAwaitedId(group.replica(), waitingId) + " returns or is removed");
+    }
+
+    private int findAwaitedId(Replica replica, int memberId) {
+        if (memberId == node.id()) {
+            return RequiredPeers.findAwaitedId(node, peers, replica);
+        }
+        ReplicaStatus status = peers.isResponsive(memberId) ? peers.findLatestStatus(memberId, replica) : null;
+        return status == null ? RequiredPeers.NO_PEER : RequiredPeers.getAwaitedId(status);
     }
 
     /**

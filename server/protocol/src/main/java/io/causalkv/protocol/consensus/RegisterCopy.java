@@ -10,6 +10,7 @@ import io.causalkv.protocol.model.ReplicaPhase;
 import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.RequiredPeers;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.RegisterState;
 import io.causalkv.protocol.state.Replica;
@@ -50,7 +51,9 @@ final class RegisterCopy {
         group.peerIds().stream()
                 .filter(peerId -> !watermarksByPeerId.containsKey(peerId))
                 .forEach(this::requestAnswer);
-        if (node.disk().canDetectNextReboot() && group.peerIds().stream().allMatch(this::hasReachedPeer)) {
+        if (node.disk().canDetectNextReboot()
+                && RequiredPeers.selectRegisterSources(node, group.peers(), group.replica()).members().stream()
+                        .allMatch(peer -> hasReachedPeer(peer.nodeId()))) {
             Shard shard = group.replica().getShard();
             node.commits()
                     .stageRecord(new LogRecord.RegisterCopied(

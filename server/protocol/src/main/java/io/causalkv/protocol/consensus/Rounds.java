@@ -229,6 +229,8 @@ final class Rounds {
     }
 
     private void finishRound(long roundNumber, Round round) {
+        // A copy of the register that skips an excluded peer could not count its vote.
+        round.reportsByVoterId.keySet().removeIf(node.excludedPeers()::containsPeer);
         if (round.reportsByVoterId.size() >= group.getQuorumSize() && !awaitsVote(round)) {
             roundsByNumber.remove(roundNumber);
             round.onChosen.accept(round.reportsByVoterId);

@@ -13,6 +13,8 @@ public enum Lane {
         // A probe does not queue behind appends, so congestion never looks like a failed link.
         if (content instanceof PeerMessage.FrontierMessage
                 || content instanceof PeerMessage.RouteProbe
+                || content instanceof PeerMessage.ExclusionRequest
+                || content instanceof PeerMessage.ExclusionReply
                 || content instanceof PeerMessage.SiteSession) {
             return FRONTIER;
         }

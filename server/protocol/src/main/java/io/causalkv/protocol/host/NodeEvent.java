@@ -36,6 +36,10 @@ public record NodeEvent(Type type, String detail) {
         GAP_OPENED,
         GAP_CLOSED,
         STREAM_FENCED,
+        /** The node has stopped replicating with a silent peer, or replicates with one again. */
+        EXCLUSION_CHANGED,
+        /** After a start, the node has proof that it has not replicated with its excluded peers. */
+        EXCLUSION_CONFIRMED,
         CHANGE_LIST_RECEIVED,
         /** Two or more replicas of a shard lack their data, so its reads are refused. */
         COPIES_MISSING,

@@ -40,6 +40,10 @@ public final class GroupQuorum {
                         .mapToInt(Node::id));
     }
 
+    public int getRequiredCount() {
+        return requiredCount;
+    }
+
     public boolean isMetBy(IntStream nodeIds) {
         return countIndependentSites(nodeIds, requiredCount) >= requiredCount;
     }

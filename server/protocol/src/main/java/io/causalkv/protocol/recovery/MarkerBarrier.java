@@ -2,6 +2,7 @@ package io.causalkv.protocol.recovery;
 
 import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.model.Watermarks;
+import io.causalkv.protocol.node.RequiredPeers;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -25,8 +26,17 @@ record MarkerBarrier(Map<Integer, Long> positionByOrigin) {
 
     /** Returns whether the {@code watermark} of each stream of {@code status} has reached the barrier. */
     boolean isPassedBy(ReplicaStatus status, ToLongFunction<Watermarks> watermark) {
+        return isPassedBy(status, RequiredPeers.NO_PEER, watermark);
+    }
+
+    /** The stream of {@code skippedId} gets no more decisions, but its fence covers every write that it ever commits. */
+    boolean isPassedBy(ReplicaStatus status, int skippedId, ToLongFunction<Watermarks> watermark) {
         return status.streams().stream()
-                .allMatch(
-                        stream -> watermark.applyAsLong(stream) >= positionByOrigin.getOrDefault(stream.origin(), 0L));
+                .allMatch(stream -> Math.max(
+                                watermark.applyAsLong(stream),
+                                stream.origin() == skippedId
+                                        ? status.getFence(skippedId).end()
+                                        : 0)
+                        >= positionByOrigin.getOrDefault(stream.origin(), 0L));
     }
 }

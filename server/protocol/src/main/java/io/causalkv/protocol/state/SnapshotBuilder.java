@@ -6,6 +6,7 @@ import io.causalkv.protocol.message.ClusterCreation;
 import io.causalkv.protocol.message.DiskHistory;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MissingRows;
+import io.causalkv.protocol.message.PeerExclusion;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.GapTable;
 import io.causalkv.protocol.model.HeldEntry;
@@ -32,6 +33,9 @@ final class SnapshotBuilder {
         records.add(diskHistory);
         if (!state.getCreation().equals(ClusterCreation.UNKNOWN)) {
             records.add(state.getCreation());
+        }
+        if (!state.getExclusion().equals(PeerExclusion.NONE)) {
+            records.add(state.getExclusion());
         }
         if (state.mayLackRetainedRows()) {
             records.add(new LogRecord.StoreDamaged(LocatorRanges.EMPTY, 0));

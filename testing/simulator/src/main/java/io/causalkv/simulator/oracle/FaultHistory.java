@@ -26,4 +26,10 @@ public interface FaultHistory {
 
     /** Returns whether {@code survivor} has returned from a power loss during the current outage of {@code failed}. */
     boolean hasRebootedDuringOutage(SimulatedNode survivor, SimulatedNode failed);
+
+    /**
+     * Returns whether one fault has taken {@code failed} down, and all others are restarts of single nodes since then, each at least {@code
+     * intervalMicros} after the previous change.
+     */
+    boolean hasOnlyRestartsDuringOutage(SimulatedNode failed, long intervalMicros);
 }

@@ -52,7 +52,7 @@ final class RebootedLeaseGrantors {
                 && replicas.stream().filter(faults::hasHadOutage).count() >= 2;
     }
 
-    /** A lease grantor recovers while no node is down, or from a trusted member of every majority. */
+    /** A lease grantor recovers while no node but an excluded one is down, or from a trusted member of every majority. */
     private void pollFaults() {
         for (SimulatedNode node : cluster.getNodes()) {
             if (node.getRebootCount() != rebootCountsByNodeId.getOrDefault(node.getId(), 0)) {
@@ -63,7 +63,9 @@ final class RebootedLeaseGrantors {
         long steadyMicros = cluster.getEnvironment().getNowMicros() - faults.getLastChangeMicros();
         if (!unrecoveredIds.isEmpty()
                 && steadyMicros >= LivenessChecker.TRANSITION_MICROS
-                && (cluster.getNodes().stream().allMatch(faults::isHealthy)
+                && (cluster.getNodes().stream()
+                                .allMatch(node ->
+                                        faults.isHealthy(node) || ExpectedExclusion.appliesTo(cluster, faults, node))
                         || !LeaseGrantors.selectFor(cluster.getMap(), siteId).hasMajority(id -> !isTrusted(id)))) {
             cluster.getNodes().stream().filter(faults::isHealthy).forEach(node -> unrecoveredIds.clear(node.getId()));
         }

@@ -98,8 +98,10 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
                         || cluster.getConfig().maxPendingReads() < ProtocolConfig.DEFAULT.maxPendingReads())) {
             return "lowered_limits";
         }
-        // A member that may have forgotten its votes is down until all others have answered it.
+        // A member that may have forgotten its votes is down until all others have answered it, or it has excluded
+        // them.
         return !downNodes.isEmpty()
+                        && !ExpectedExclusion.appliesTo(cluster, faults, downNodes.getFirst())
                         && MISSING_QUORUM_CODES.contains(failure.code())
                         && classifier.getHealthyReplicas(key).stream()
                                 .anyMatch(node -> faults.hasRebootedDuringOutage(node, downNodes.getFirst())

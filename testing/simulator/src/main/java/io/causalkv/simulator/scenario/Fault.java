@@ -44,6 +44,8 @@ public record Fault(Action action, Scope target, long startMicros, long duration
         COPY_DISK,
         /** Restarts the node with the latest copy of its disk. */
         OLD_DISK,
+        /** As {@link #OLD_DISK}, but the replaced disk becomes the copy, as an image of the whole machine. */
+        EXCHANGED_DISK,
         /** Damages blocks of the store, which the node meets by the end of the fault. */
         DAMAGED_BLOCKS,
         /** Restarts the node without some records from the middle of its log. */

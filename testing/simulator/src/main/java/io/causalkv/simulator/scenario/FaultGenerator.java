@@ -55,6 +55,10 @@ final class FaultGenerator {
 
     List<Fault> drawFaults(ScenarioKind kind) {
         List<Fault> faults = new ArrayList<>(drawKindFaults(kind));
+        // Most of the other faults would prevent the exclusion.
+        if (kind == ScenarioKind.LONG_OUTAGE && random.drawChance(0.6)) {
+            return faults;
+        }
         if (!kind.isOutage() && random.drawChance(0.4)) {
             faults.add(drawRelayOutage());
         }
@@ -238,6 +242,7 @@ final class FaultGenerator {
                                 new RollbackGenerator(random, map, firstStartMicros + 3 * SECOND).drawFaults())
                         .flatMap(List::stream)
                         .toList();
+            case LONG_OUTAGE -> new LongOutageGenerator(random, map, firstStartMicros).drawFaults();
             case DEAD_NODES ->
                 Stream.of(drawRandomFaults(3), new DeadNodeGenerator(random, map, groups).drawFaults(firstStartMicros))
                         .flatMap(List::stream)

@@ -89,6 +89,34 @@ public final class FaultInjector implements FaultHistory {
                         .anyMatch(outage -> takesDown(outage, failed) && outage.startMicros() < reboot.getEndMicros()));
     }
 
+    @Override
+    public boolean hasOnlyRestartsDuringOutage(SimulatedNode failed, long intervalMicros) {
+        if (activeFaults.size() != 1
+                || !takesDown(activeFaults.getFirst(), failed)
+                || countTargets(activeFaults.getFirst()) != 1) {
+            return false;
+        }
+        long changedAtMicros = activeFaults.getFirst().startMicros();
+        for (Fault fault : endedFaults) {
+            if (fault.action() == Fault.NodeAction.COPY_DISK) {
+                continue;
+            }
+            if ((fault.action() != Fault.NodeAction.POWER_LOSS && fault.action() != Fault.NodeAction.KILL)
+                    || countTargets(fault) != 1
+                    || fault.startMicros() - changedAtMicros < intervalMicros) {
+                return false;
+            }
+            changedAtMicros = fault.getEndMicros();
+        }
+        return true;
+    }
+
+    private long countTargets(Fault fault) {
+        return cluster.getNodes().stream()
+                .filter(node -> takesDown(fault, node))
+                .count();
+    }
+
     List<Fault> getActiveFaults() {
         return activeFaults;
     }
@@ -195,6 +223,13 @@ public final class FaultInjector implements FaultHistory {
                 killUntil(node, endMicros);
                 if (canLoseDisk(node)) {
                     replaceDisk(node, action == Fault.NodeAction.OLD_DISK && node.hasBackup());
+                }
+            }
+            case EXCHANGED_DISK -> {
+                killUntil(node, endMicros);
+                if (canLoseDisk(node) && node.hasBackup()) {
+                    environment.counters().incrementSum("disk.exchanged");
+                    node.exchangeBackup();
                 }
             }
             case DAMAGED_BLOCKS -> {

@@ -24,6 +24,8 @@ public enum ScenarioKind {
     RESTORES(0),
     /** A node returns with an old disk while all nodes that could prove that are down, with caps and restarts. */
     HIDDEN_ROLLBACK(0),
+    /** One member is down until the others exclude it. They restart or get old disks, also after it has returned to one of them alone. It has transactions. */
+    LONG_OUTAGE(0),
     /** Two failure groups go down together. */
     SIMULTANEOUS_OUTAGE(4),
     /** The second group goes down up to 5 s after the first. */
@@ -87,6 +89,7 @@ public enum ScenarioKind {
                     TRANSACTIONS,
                     RESTORES,
                     HIDDEN_ROLLBACK,
+                    LONG_OUTAGE,
                     DISK_LOSSES,
                     VOLUME_FAULTS,
                     REPLICA_FLAPPING,

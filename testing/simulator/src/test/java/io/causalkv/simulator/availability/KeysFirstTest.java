@@ -87,7 +87,11 @@ final class KeysFirstTest {
         Version version = cluster.openSession(0).putValue(CHANGED_KEY);
         cluster.runFor(4 * SECOND);
 
-        assertThat(readKey(2, CHANGED_KEY)).isEqualTo(version);
+        // Any other read of a deferred partition is refused if the store's cache lacks the row, which the simulator
+        // draws.
+        assertThat(cluster.sendGet(2, CHANGED_KEY, cluster.getDiagnostics(2).frontier(), Request.ReadMode.LATEST))
+                .isInstanceOfSatisfying(
+                        Reply.Value.class, value -> assertThat(value.version()).isEqualTo(version));
     }
 
     @Test

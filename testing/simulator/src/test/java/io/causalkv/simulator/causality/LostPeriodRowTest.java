@@ -117,7 +117,20 @@ class LostPeriodRowTest {
         writeAfterImage(true, 3 * SECOND);
         restartFromImage(9);
         cluster.getNode(2).startNode();
+        // Node 0 needs a second arbiter, which must not complete a quorum of the frontier.
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage sent) {
+                return (senderId != 5 && receiverId != 5)
+                                || sent instanceof PeerMessage.ExclusionRequest
+                                || sent instanceof PeerMessage.ExclusionReply
+                        ? sent
+                        : null;
+            }
+        });
+        cluster.getNode(5).startNode();
         cluster.runFor(7 * SECOND);
+        cluster.getNode(5).cutPower();
         assertThat(cluster.getDiagnostics(2).replicas().getFirst().status().hasGap())
                 .isTrue();
         cluster.injectFault(NodeAction.KILL, 37 * SECOND, 0);

@@ -67,6 +67,14 @@ class SeedTest {
     }
 
     @Test
+    void findsNoViolationAfterRestartsBesideAnExcludedMember() {
+        SimulationReport report = runSeeds(ScenarioKind.LONG_OUTAGE, 6);
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.coverage()).containsKeys("event.exclusion_confirmed", "disk.rolled_back");
+    }
+
+    @Test
     void findsNoViolationUnderRepeatedDamage() {
         SimulationReport report = runSeeds(ScenarioKind.REPEATED_DAMAGE, 20);
         assertThat(report.violations()).isEmpty();

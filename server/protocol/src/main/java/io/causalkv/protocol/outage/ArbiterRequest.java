@@ -1,0 +1,91 @@
+package io.causalkv.protocol.outage;
+
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.node.LocalNode;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** One {@link PeerMessage.ExclusionRequest} of this node, and the replies to it. */
+final class ArbiterRequest {
+    /** A quorum suffices for most requests, so the first attempt opens few connections. */
+    private static final int FIRST_ARBITER_COUNT = Arbiters.QUORUM_SIZE + 1;
+
+    /** The first attempts are a quarter of a failure timeout apart, and later ones a whole one. */
+    private static final int FAST_ATTEMPT_COUNT = 12;
+
+    private final LocalNode node;
+    private final long requestId;
+    private final long exclusionId;
+    private final Map<Integer, Long> noncesByArbiterId = new HashMap<>();
+    private NodeSet repliedIds = NodeSet.EMPTY;
+    private NodeSet storingIds = NodeSet.EMPTY;
+    private int attemptCount;
+    private long nextAttemptMicros = Long.MIN_VALUE;
+
+    ArbiterRequest(LocalNode node, long requestId, long exclusionId) {
+        this.node = node;
+        this.requestId = requestId;
+        this.exclusionId = exclusionId;
+    }
+
+    /** Returns the arbiters that have forgotten every other exclusion of this node. */
+    NodeSet getRepliedIds() {
+        return repliedIds;
+    }
+
+    /** Returns the arbiters whose latest reply had this request's exclusion. */
+    NodeSet getStoringIds() {
+        return storingIds;
+    }
+
+    /** Sends the request to those of {@code arbiterIds} that have not replied, if that is due. It prefers {@code peerIds}, and then near nodes. */
+    void sendToQuorum(NodeSet arbiterIds, Set<Integer> peerIds) {
+        if (tryBeginAttempt()) {
+            arbiterIds.subtract(repliedIds).stream()
+                    .boxed()
+                    .sorted(Comparator.<Integer, Boolean>comparing(id -> !peerIds.contains(id))
+                            .thenComparingInt(node::getRoundTripMicros))
+                    .limit(attemptCount == 1 ? FIRST_ARBITER_COUNT : Long.MAX_VALUE)
+                    .forEach(this::sendToArbiter);
+        }
+    }
+
+    /** Sends the request to all of {@code arbiterIds}, if that is due. */
+    void sendToAll(NodeSet arbiterIds) {
+        if (tryBeginAttempt()) {
+            arbiterIds.stream().forEach(this::sendToArbiter);
+        }
+    }
+
+    void handleReply(int arbiterId, PeerMessage.ExclusionReply reply) {
+        if (reply.requestId() == requestId) {
+            NodeSet senderIds = NodeSet.of(arbiterId);
+            repliedIds = repliedIds.uniteWith(senderIds);
+            storingIds = reply.exclusionId() == exclusionId
+                    ? storingIds.uniteWith(senderIds)
+                    : storingIds.subtract(senderIds);
+            noncesByArbiterId.put(arbiterId, reply.nonce());
+        }
+    }
+
+    private boolean tryBeginAttempt() {
+        if (node.getMonotonicMicros() < nextAttemptMicros) {
+            return false;
+        }
+        attemptCount = Math.min(attemptCount + 1, FAST_ATTEMPT_COUNT);
+        nextAttemptMicros =
+                node.getMonotonicMicros() + node.getTimeoutMicros() / (attemptCount < FAST_ATTEMPT_COUNT ? 4 : 1);
+        return true;
+    }
+
+    /** An exclusion that is not confirmed may have ended, so it must not be stored again. */
+    private void sendToArbiter(int arbiterId) {
+        if (node.getMap().findNode(arbiterId) != null) {
+            long nonce = node.excludedPeers().isConfirmed() ? noncesByArbiterId.getOrDefault(arbiterId, 0L) : 0;
+            node.sendMessage(arbiterId, new PeerMessage.ExclusionRequest(requestId, exclusionId, nonce));
+        }
+    }
+}
