@@ -36,15 +36,15 @@ record CutSnapshot(List<Row> rows, ShardCoverage coverage) {
         for (OriginStream stream : replica.getStreams()) {
             int origin = stream.getOrigin();
             long readablePosition = Math.min(replica.getReadablePosition(stream), cut.getTimestamp());
-            long gaplessPosition = state.getGaps().getOpenRanges(origin).stream()
-                    .filter(range -> mayAffectShard(
-                            state.getMap(), range, replica.getShard().id()))
-                    .mapToLong(GapTable.Range::start)
+            List<GapTable.Range> ranges = state.getGaps().getOpenRanges(origin).stream().filter(range -> mayAffectShard(state.getMap(), range, replica.getShard().id())).toList();
+long gaplessPosition = ranges.stream().mapToLong(GapTable.Range::start)
                     .reduce(StreamGap.lowerToGapStart(readablePosition, stream.getGaps()), Math::min);
             int joinEpoch = Objects.requireNonNull(replica.getShard().findMember(origin))
                     .joinEpoch();
             streams.add(new StreamCoverage(origin, joinEpoch, gaplessPosition));
-            boundsByOrigin.merge(origin, readablePosition, Math::min);
+            // A settled row from an image's lost period has no dot for its dependencies, only limits.
+long maxLimit = ranges.stream().filter(GapTable.Range::rolledBack).mapToLong(GapTable.Range::maxLimit).reduce(readablePosition, Math::min);
+boundsByOrigin.merge(origin, maxLimit, Math::min);
             for (UnsettledWrite write : listWrites(stream, cut.getTimestamp())) {
                 Entry.Write entry = write.getEntry();
                 Cap exceededCap = cut.getCaps().stream()
