@@ -10,7 +10,7 @@ import java.util.Set;
 
 /** One {@link PeerMessage.ExclusionRequest} of this node, and the replies to it. */
 final class ArbiterRequest {
-    /** A quorum suffices for most requests, so the first attempt opens few connections. */
+    /** A quorum suffices for most requests, so the first attempt opens few connections. Each further one asks twice as many arbiters. */
     private static final int FIRST_ARBITER_COUNT = Arbiters.QUORUM_SIZE + 1;
 
     /** The first attempts are a quarter of a failure timeout apart, and later ones a whole one. */
@@ -48,7 +48,7 @@ final class ArbiterRequest {
                     .boxed()
                     .sorted(Comparator.<Integer, Boolean>comparing(id -> !peerIds.contains(id))
                             .thenComparingInt(node::getRoundTripMicros))
-                    .limit(attemptCount == 1 ? FIRST_ARBITER_COUNT : Long.MAX_VALUE)
+                    .limit((long) FIRST_ARBITER_COUNT << (attemptCount - 1))
                     .forEach(this::sendToArbiter);
         }
     }

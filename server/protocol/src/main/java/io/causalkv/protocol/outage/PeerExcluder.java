@@ -125,8 +125,8 @@ public final class PeerExcluder {
         }
         if (excluded.isStartAnnounced()) {
             announcedAtMicros = Math.min(announcedAtMicros, node.getMonotonicMicros());
-            excluded.setConfirmationExpected(node.getMonotonicMicros() - announcedAtMicros
-                    < CONFIRMATION_TIMEOUT_COUNT * node.getTimeoutMicros());
+            NodeSet refutingIds = request.getRepliedIds().subtract(request.getStoringIds());
+excluded.setConfirmationExpected(!Arbiters.containsQuorum(exclusion.arbiterIds(), refutingIds) && node.getMonotonicMicros() - announcedAtMicros < CONFIRMATION_TIMEOUT_COUNT * node.getTimeoutMicros());
         }
     }
 
