@@ -36,15 +36,22 @@ record CutSnapshot(List<Row> rows, ShardCoverage coverage) {
         for (OriginStream stream : replica.getStreams()) {
             int origin = stream.getOrigin();
             long readablePosition = Math.min(replica.getReadablePosition(stream), cut.getTimestamp());
-            List<GapTable.Range> ranges = state.getGaps().getOpenRanges(origin).stream().filter(range -> mayAffectShard(state.getMap(), range, replica.getShard().id())).toList();
-long gaplessPosition = ranges.stream().mapToLong(GapTable.Range::start)
+            List<GapTable.Range> ranges = state.getGaps().getOpenRanges(origin).stream()
+                    .filter(range -> mayAffectShard(
+                            state.getMap(), range, replica.getShard().id()))
+                    .toList();
+            long gaplessPosition = ranges.stream()
+                    .mapToLong(GapTable.Range::start)
                     .reduce(StreamGap.lowerToGapStart(readablePosition, stream.getGaps()), Math::min);
             int joinEpoch = Objects.requireNonNull(replica.getShard().findMember(origin))
                     .joinEpoch();
             streams.add(new StreamCoverage(origin, joinEpoch, gaplessPosition));
             // A settled row from an image's lost period has no dot for its dependencies, only limits.
-long maxLimit = ranges.stream().filter(GapTable.Range::rolledBack).mapToLong(GapTable.Range::maxLimit).reduce(readablePosition, Math::min);
-boundsByOrigin.merge(origin, maxLimit, Math::min);
+            long maxLimit = ranges.stream()
+                    .filter(GapTable.Range::rolledBack)
+                    .mapToLong(GapTable.Range::maxLimit)
+                    .reduce(readablePosition, Math::min);
+            boundsByOrigin.merge(origin, maxLimit, Math::min);
             for (UnsettledWrite write : listWrites(stream, cut.getTimestamp())) {
                 Entry.Write entry = write.getEntry();
                 Cap exceededCap = cut.getCaps().stream()

@@ -126,7 +126,9 @@ public final class PeerExcluder {
         if (excluded.isStartAnnounced()) {
             announcedAtMicros = Math.min(announcedAtMicros, node.getMonotonicMicros());
             NodeSet refutingIds = request.getRepliedIds().subtract(request.getStoringIds());
-excluded.setConfirmationExpected(!Arbiters.containsQuorum(exclusion.arbiterIds(), refutingIds) && node.getMonotonicMicros() - announcedAtMicros < CONFIRMATION_TIMEOUT_COUNT * node.getTimeoutMicros());
+            excluded.setConfirmationExpected(!Arbiters.containsQuorum(exclusion.arbiterIds(), refutingIds)
+                    && node.getMonotonicMicros() - announcedAtMicros
+                            < CONFIRMATION_TIMEOUT_COUNT * node.getTimeoutMicros());
         }
     }
 

@@ -23,7 +23,8 @@ class BackupAfterImageTest {
     /** The image of node 0 has a fence of node 1, which returned in the lost period and coordinated the write. */
     @Test
     void waitsForALostWriteThatASettledRowOfAnotherShardDependsOn() {
-        var cluster = ScriptedCluster.startCluster(ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(3, 4, 5))), ProtocolConfig.DEFAULT);
+        var cluster = ScriptedCluster.startCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(3, 4, 5))), ProtocolConfig.DEFAULT);
         ScriptedCluster.Session writer = cluster.openSession(1);
         writer.putValue(KEY);
         cluster.runFor(SECOND);
@@ -41,7 +42,10 @@ class BackupAfterImageTest {
         cluster.injectFault(NodeAction.KILL, 25 * SECOND, 1);
         cluster.injectFault(NodeAction.OLD_DISK, 2 * SECOND, 0);
         cluster.runFor(10 * SECOND);
-        var backups = new SimulatedBackups(cluster.getCluster(), cluster.testbed.ledger(), cluster.testbed.environment().random().splitSource());
+        var backups = new SimulatedBackups(
+                cluster.getCluster(),
+                cluster.testbed.ledger(),
+                cluster.testbed.environment().random().splitSource());
 
         backups.requestBackup();
         cluster.runUntil(() -> backups.findPendingBackup().isEmpty(), 60 * SECOND);
