@@ -16,6 +16,9 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | bounds of a transaction's attempt | request type 171, with tagged fields (`AttemptBounds`) | version floor, deadline and the call's start |
 | a condition on the time | the condition type 8 and a time (8) (`Condition.TimeBefore`) | a script's commit fails if an expiry that it has set has passed |
 | a step for an empty hash | the step type 12 (`Step.RemoveExpiryIfEmpty`) | ends the expiry of a hash without fields, whatever the number of its rows |
+| results of a sweep | the step type 13 (`Step.BeginSweep`), and the version id `Long.MIN_VALUE + 1` | an import does not take them for later writes |
+| retained receipts | the reserved sort keys `ffff9d41c7e20804` and 16 bytes of the SHA-256 of the receipt's sort key. A first-field scan returns a receipt's magic number | a receipt outlasts its hash |
+| a cached field will expire | the flag 4 of `Value`, which clients of 0.4.0 ignore | the Java client confirms such a value |
 | deadline of a write | the flag 2 of `Write`, and 8 bytes | the time from which a time to live counts |
 | keyspaces of a repository restore | the flag `1 << 13` in a hold's part count, and a list of names. Replies to commands omit it | a restore expires only its own keyspaces' cursors and proofs |
 | settled position of a directory backup | `format_version` 3 of `manifest.json` | a backup proves only the deletes of writes that it had |

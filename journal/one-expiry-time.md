@@ -22,7 +22,8 @@ An item has expired when the replica's frontier has passed its expiry e, and onl
 | a client's bound on the time is stale | the node tolerates a second | Rejected on paper. Shorter suspensions would still shorten the time to live |
 | | **the time to live counts from the write's deadline of arrival** | Chosen. `PTTL` subtracts the minimum margin of 20 ms, so that it does not exceed what was set |
 | the retry of a write that may be stored | require a new time sample that proves the bound | Rejected on paper. After the client's site has failed, every sample is too distant to prove it |
-| | **its deadline moves with the client's monotonic clock, and allows for its own transit** | Chosen |
+| | its deadline moves with the client's monotonic clock, and allows for its own transit | Kept for Redis ports. The allowance can hide a suspension of its length |
+| | **the same without an allowance, and the time to live includes the round trip to the farthest replica** | [Chosen](bugs/repeated_put_expires_early.md) for Java clients |
 
 A scan masks stored rows early to save memory. That assumed that a passed expiry stays passed, and dropped the fields of a hash whose late extension became visible during the scan.
 `showsNoExpiryThatTheDecisionOfAFailedLeaderExtends` found it.
@@ -54,6 +55,3 @@ A member whose time has reached the old expiry gives no clean vote, because it m
 
 - An omitted member can still miss an extension if it is in a half that consists of parts of sites which also have nodes in the leader's half. Counting such sites would refuse extensions whenever three groups each have one dead node.
   So it can if the leader fails during the round, just as a partition into halves begins. Both are reasoned, and have no test.
-- The retry of a write can be early by its own transit time, if the client was suspended for less than that just before the call, and the first reply was lost.
-- The client's cache measures a reply's age on the monotonic clock, so after a suspension it can serve an expired value for up to 600 ms. No clock of that machine shows the suspension.
-  The only remedy is to cache no value that expires, and such a read is causally consistent.

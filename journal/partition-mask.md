@@ -47,7 +47,7 @@ Cold data was not measured. There a get with a sort key makes two more point rea
 
 - `HashSeedTest` passed 150 seeds, before the fixes of the rows "wrong guess" above. Without the origin's check 2 of its first 6 seeds fail, and without the purge's condition 4.
 - Release 0.4.0 wrote eight hashes with pending, passed and renewed expiries and with deletes. All three nodes read them the same after each step of a rolling
-  restart, after `topology upgrade`, and after the sweeps (one run).
+  restart, after `topology upgrade`, and after the sweeps (one run). So did 16 such hashes in a second run, with retained receipts and marked sweeps.
 
 ## Open
 

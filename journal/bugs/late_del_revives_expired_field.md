@@ -6,4 +6,6 @@
 - **Fix:** The origin refuses it with `VERSION_EXPIRED` if the expiry lies between its timestamp and the present.
 - **Test:** `EmptiedHashTest.lateDeletionRevivesNoExpiredField`.
 - **Cost:** One lookup for each `DEL`.
-- **Still open, by reading:** An origin that lacks the header, or a resubmission after a failure, can admit such a `DEL`.
+- **Second fix:** An origin whose frontier hid the header, or which lacked it, still admitted such a `DEL`. It now also checks the newest header that it holds, and refuses a `DEL` that is over a second old while it lags the frontier
+  (`refusesLateDeletionAtOriginWhoseFrontierHidesTheExpiry`, `lateDeletionAtOriginWithoutHeaderRevivesNoField`).
+- **Still open:** A `DEL` that was admitted in time can [become visible late](del_in_other_half_revives_expired_field.md).

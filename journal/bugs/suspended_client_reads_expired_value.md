@@ -1,17 +1,9 @@
-# After a suspension, the Java client's cache serves a value that expired 17 s ago
+# After a suspension, the Java client's cache served a value that had expired 17 s before
 
-**Open.** Found by an independent tester (a model). No fix has been tried. The test is `testing/known-bugs/run suspended_client_reads_expired_value`, which is expected to fail.
-
-**Kind** wrong answer, of low harm: causality holds.
-
-**Trigger** One fault. A client has a login key in its cache. Its machine is suspended for 20 s, with a stopped monotonic clock (SIGSTOP and libfaketime). The value expires meanwhile. A new session reads the key just after the resumption.
-
-**Expected / Got** Expected "not found". Got the value, 17 s after its expiry. A session that has seen the expiry gets "not found".
-
-**Runs** 2 of 2.
-
-**Control** The process is stopped as long, but its clocks run: not reproduced, 1 of 1.
-
-**Cause** `CachedKey.findReply` measures a reply's age on the monotonic clock. The window ends with the next refresh.
-
-**Fix to try** Also require an age under 600 ms by the wall clock, which a resumed machine normally corrects; otherwise document it. A machine whose clocks all stand still, as here, cannot detect it.
+- **Found by:** an independent tester (a model).
+- **Symptom:** A client's machine was suspended for 20 s with its clocks stopped. A new session then read a cached login that had expired meanwhile.
+- **Cause:** The cache measured a reply's age on the monotonic clock. No clock of the machine need show a suspension, so a check of the wall clock is no fix either.
+- **Fix:** A get of a cached value that will expire waits for a refresh that is sent after the get began. Concurrent gets share one. A flag in the reply marks a field whose hash will expire.
+- **Rejected on paper:** Not caching such values, which would send a hot key's whole load to its replicas.
+- **Tests:** `CacheAdmissionTest.servesNoValueThatHasExpiredDuringASuspension` and `concurrentReadsOfAnExpiringValueShareTheirRefreshes`.
+- **Cost:** Such a get takes one to two round trips. Multi-gets, and clients with a timeout under 1.2 s, read such values from a replica. The cache of a Redis port is unchanged, since its node's replicas share its clock.

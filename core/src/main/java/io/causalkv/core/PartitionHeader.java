@@ -55,13 +55,14 @@ public record PartitionHeader(long clearedThrough, long expiry, long writeTime) 
     }
 
     public static boolean isReservedKey(Key key) {
-        return isHeaderKey(key) || isTimerKey(key) || isTombstoneKey(key);
+        return isHeaderKey(key) || isTimerKey(key) || isTombstoneKey(key) || RetainedReceipts.isRetainedKey(key);
     }
 
     public static boolean isReservedSortKey(byte[] sortKey) {
         return Arrays.equals(sortKey, HEADER_SORT_KEY)
                 || Arrays.equals(sortKey, TIMER_SORT_KEY)
-                || Arrays.equals(sortKey, TOMBSTONE_SORT_KEY);
+                || Arrays.equals(sortKey, TOMBSTONE_SORT_KEY)
+                || RetainedReceipts.isRetainedSortKey(sortKey, 0);
     }
 
     public static boolean isFieldKey(Key key) {

@@ -2,11 +2,15 @@ package io.causalkv.client.engine;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.Versioned;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.ReadValidity;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +54,10 @@ final class CachedKey {
     /** Whether so many sessions have been ahead of the reply that the key is refreshed as a busy one. */
     private boolean refreshedEarly;
 
+    /** The reads that have begun since the refresh in flight was sent, if {@code isConfirming}. */
+    private final List<Consumer<Boolean>> waitingReads = new ArrayList<>();
+
+    private boolean isConfirming;
     private long refreshMicros;
     private long refreshHitCount;
 
@@ -69,8 +77,12 @@ final class CachedKey {
         refreshMicros = nowMicros - IDLE_REFRESH_MICROS;
     }
 
-    /** Returns a reply to a snapshot read under {@code context}, or null if the cached one may be wrong for it. */
-    Reply.@Nullable Value findReply(Context context, boolean stableSession, long nowMicros) {
+    /**
+     * Returns a reply to a snapshot read under {@code context}, or null if the cached one may be wrong for it.
+     *
+     * @param isConfirmed whether the read has {@link #tryAwaitRefresh awaited} a refresh
+     */
+    Reply.@Nullable Value findReply(Context context, boolean stableSession, boolean isConfirmed, long nowMicros) {
         readByStableSession |= stableSession;
         if (!stableSession) {
             latestRequiredUntilMicros = nowMicros + REVIEW_INTERVAL_MICROS;
@@ -79,6 +91,7 @@ final class CachedKey {
         if (cached == null
                 || !cacheable
                 || (replyStable && !stableSession)
+                || (!isConfirmed && needsConfirmation())
                 || nowMicros - replyRequestedMicros > MAX_AGE_MICROS) {
             return null;
         }
@@ -103,7 +116,42 @@ final class CachedKey {
                 inherited,
                 cached.cappedValidity(),
                 cached.expiry(),
-                cached.lossMicros());
+                cached.lossMicros(),
+                false);
+    }
+
+    /**
+     * Returns false unless the reply needs a confirmation. Otherwise tells {@code onEnd} whether a refresh that was sent after this call
+     * has succeeded. Concurrent reads share that refresh.
+     */
+    boolean tryAwaitRefresh(Consumer<Boolean> onEnd) {
+        // A waiting read has no timer, and may wait for two refreshes.
+        if (!cacheable
+                || !needsConfirmation()
+                || waitingReads.size() >= dispatcher.config.maxOperations()
+                || dispatcher.config.timeoutMicros() < 2 * MAX_AGE_MICROS) {
+            return false;
+        }
+        waitingReads.add(onEnd);
+        confirmReply();
+        return true;
+    }
+
+    /** No clock of a machine need show that it was suspended, so only a node can tell whether a value has expired meanwhile. */
+    private boolean needsConfirmation() {
+        return reply != null
+                && reply.value() != null
+                && (reply.expiry() != Versioned.NO_EXPIRY || reply.hasHashExpiry())
+                && !dispatcher.host.isInsideNode();
+    }
+
+    private void confirmReply() {
+        if (!isConfirming && !waitingReads.isEmpty()) {
+            isConfirming = true;
+            List<Consumer<Boolean>> reads = List.copyOf(waitingReads);
+            waitingReads.clear();
+            startRefresh(reads, dispatcher.host.getMonotonicMicros());
+        }
     }
 
     /** Only a node can tell whether a shard dot, or a limit with another stamp than the reply's, covers a lost write. */
@@ -143,18 +191,25 @@ final class CachedKey {
                 ? BUSY_REFRESH_MICROS
                 : refreshHitCount > 0 ? ACTIVE_REFRESH_MICROS : IDLE_REFRESH_MICROS;
         if (nowMicros - refreshMicros >= intervalMicros) {
-            refreshMicros = nowMicros;
-            refreshHitCount = 0;
-            new Refresh().startOperation(nowMicros, nowMicros + MAX_AGE_MICROS);
+            startRefresh(List.of(), nowMicros);
         }
+    }
+
+    private void startRefresh(List<Consumer<Boolean>> reads, long nowMicros) {
+        refreshMicros = Math.max(nowMicros, refreshMicros + 1);
+        refreshHitCount = 0;
+        new Refresh(reads).startOperation(nowMicros, nowMicros + MAX_AGE_MICROS);
     }
 
     private final class Refresh extends Operation {
         private final long requestedMicros = refreshMicros;
         private final boolean stable = readByStableSession && requestedMicros > latestRequiredUntilMicros;
 
-        Refresh() {
+        private final List<Consumer<Boolean>> reads;
+
+        Refresh(List<Consumer<Boolean>> reads) {
             super(CachedKey.this.dispatcher, CachedKey.this.key);
+            this.reads = reads;
             quota = dispatcher.refreshQuota;
         }
 
@@ -174,11 +229,21 @@ final class CachedKey {
                 replyStable = stable;
                 replyRequestedMicros = requestedMicros;
             }
+            resumeReads(true);
         }
 
         @Override
         void reportFailure(ErrorCode code, String message) {
             cacheable &= code.isRetryable();
+            resumeReads(false);
+        }
+
+        private void resumeReads(boolean isConfirmed) {
+            if (!reads.isEmpty()) {
+                reads.forEach(read -> read.accept(isConfirmed));
+                isConfirming = false;
+                confirmReply();
+            }
         }
     }
 }

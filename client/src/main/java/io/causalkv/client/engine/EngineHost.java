@@ -8,6 +8,11 @@ public interface EngineHost {
     /** Returns a time that never decreases, from an arbitrary origin. */
     long getMonotonicMicros();
 
+    /** Returns whether the engine runs inside a node, so that a suspension of the machine stops that node's time too. */
+    default boolean isInsideNode() {
+        return false;
+    }
+
     /** Returns the source of version ids and jitter. No two engines may produce the same sequence. */
     RandomGenerator getRandom();
 

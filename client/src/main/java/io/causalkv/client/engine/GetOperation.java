@@ -22,10 +22,29 @@ final class GetOperation extends Operation {
     }
 
     void startRead() {
-        Reply.Value cached = dispatcher.cache.findReply(key, context, session.isStable());
+        Reply.Value cached = dispatcher.cache.findReply(key, context, session.isStable(), false);
+        if (cached != null) {
+            reportHit(cached);
+            return;
+        }
+        long nowMicros = dispatcher.host.getMonotonicMicros();
+        long endMicros = nowMicros + dispatcher.config.timeoutMicros();
+        if (!dispatcher.cache.tryAwaitRefresh(key, isConfirmed -> resumeRead(isConfirmed, endMicros))) {
+            startOperation(nowMicros, endMicros);
+        }
+    }
+
+    private void resumeRead(boolean isConfirmed, long endMicros) {
+        Reply.Value cached = isConfirmed ? dispatcher.cache.findReply(key, context, session.isStable(), true) : null;
         if (cached == null) {
-            startOperation();
-        } else if (admitResult(cached, dispatcher.getTickMicros())) {
+            startOperation(dispatcher.host.getMonotonicMicros(), endMicros);
+        } else {
+            reportHit(cached);
+        }
+    }
+
+    private void reportHit(Reply.Value cached) {
+        if (admitResult(cached, dispatcher.getTickMicros())) {
             dispatcher.recordCacheHit();
             reportResult(cached);
         }

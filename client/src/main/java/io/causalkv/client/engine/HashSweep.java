@@ -7,13 +7,16 @@ import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.PartitionMask;
+import io.causalkv.core.RetainedReceipts;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Request;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -88,21 +91,42 @@ public final class HashSweep {
     /** A masked field is absent, unless it has been written again. */
     private void sweepPage(PartitionMask mask, KeyRange range) {
         engine.scanRange(session, range, MAX_PAGE_ITEMS, Request.ScanMode.UNMASKED, continueWith(page -> {
-            List<Step> steps = page.items().stream()
+            List<ReadResult> fields = page.items().stream()
                     .filter(item -> mask.masksItem(item.key(), Objects.requireNonNull(item.version())))
-                    .<Step>map(item ->
-                            new Step.Try(List.of(new Condition.Absent(item.key())), new Step.Delete(item.key())))
                     .toList();
             KeyRange remainingRange = page.remainingRange();
             Runnable continuation = remainingRange == null
                     ? () -> readReservedRows(rows -> resetHeader(rows, mask))
                     : () -> sweepPage(mask, remainingRange);
-            if (steps.isEmpty()) {
-                continuation.run();
-            } else {
-                runTransaction(new Transaction(List.of(), steps), continuation);
-            }
+            deleteFields(fields, continuation);
         }));
+    }
+
+    /** The deletion of a receipt also writes its retained copy, so a page may need several transactions. */
+    private void deleteFields(List<ReadResult> fields, Runnable continuation) {
+        var steps = new ArrayList<Step>();
+        int writeCount = 0;
+        long byteCount = 0;
+        for (ReadResult field : fields) {
+            Key key = field.key();
+            writeCount++;
+            byteCount += Limits.computeBatchItemBytes(key, null);
+            if (RetainedReceipts.mustRetain(key, field.value())) {
+                writeCount++;
+                byteCount += Limits.computeBatchItemBytes(RetainedReceipts.createRetainedKey(key), field.value());
+            }
+            if (!steps.isEmpty() && !Limits.fitsBatch(writeCount, MAX_PAGE_ITEMS, byteCount)) {
+                break;
+            }
+            steps.add(new Step.Try(List.of(new Condition.Absent(key)), new Step.Delete(key)));
+        }
+        if (steps.isEmpty()) {
+            continuation.run();
+        } else {
+            runTransaction(
+                    new Transaction(List.of(), steps),
+                    () -> deleteFields(fields.subList(steps.size(), fields.size()), continuation));
+        }
     }
 
     /** The header keeps its {@code clearedThrough} unless every field up to there has arrived and has been swept. */
@@ -138,7 +162,14 @@ public final class HashSweep {
         if (isImportActive.getAsBoolean()) {
             onEnd.run();
         } else {
-            engine.runTransaction(session, transaction, continueWith(outcome -> continuation.run()));
+            var steps = new ArrayList<>(transaction.steps());
+            if (FeatureLevels.hasLevel6(Objects.requireNonNull(engine.getMap()))) {
+                steps.add(0, new Step.BeginSweep(headerKey));
+            }
+            engine.runTransaction(
+                    session,
+                    new Transaction(transaction.conditions(), steps),
+                    continueWith(outcome -> continuation.run()));
         }
     }
 

@@ -226,7 +226,7 @@ final class MultiGet {
         }
 
         void startRead(long nowMicros) {
-            Reply.Value cached = roundCount == 1 ? dispatcher.cache.findReply(key, context, isStable()) : null;
+            Reply.Value cached = roundCount == 1 ? dispatcher.cache.findReply(key, context, isStable(), false) : null;
             if (cached == null) {
                 usedNode = true;
                 startedReads.add(this);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +32,17 @@ final class ReadCache {
     }
 
     /** See {@link CachedKey#findReply}. */
-    Reply.@Nullable Value findReply(Key key, Context context, boolean stableSession) {
+    Reply.@Nullable Value findReply(Key key, Context context, boolean stableSession, boolean isConfirmed) {
         CachedKey entry = entriesByKey.isEmpty() ? null : entriesByKey.get(key);
         return entry == null || dispatcher.getTerminalFailure() != null
                 ? null
-                : entry.findReply(context, stableSession, dispatcher.host.getMonotonicMicros());
+                : entry.findReply(context, stableSession, isConfirmed, dispatcher.host.getMonotonicMicros());
+    }
+
+    /** See {@link CachedKey#tryAwaitRefresh}. */
+    boolean tryAwaitRefresh(Key key, Consumer<Boolean> onEnd) {
+        CachedKey entry = entriesByKey.isEmpty() ? null : entriesByKey.get(key);
+        return entry != null && entry.tryAwaitRefresh(onEnd);
     }
 
     /** Counts a read that a node has answered, and admits its key if that makes it hot. */

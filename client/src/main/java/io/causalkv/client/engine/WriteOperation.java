@@ -22,6 +22,7 @@ import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -198,10 +199,12 @@ final class WriteOperation extends Operation {
             Mutation mutation = mutations.get(index);
             dispatcher.recordValueSize(mutation.key().getLocator(), getValueSize(mutation));
         }
-        // A repetition keeps the expiry, so its deadline only proves that the client's time was right.
-        long arrivalDeadlineMicros = countOffsetMicros == null
-                ? 0
-                : nowMicros + countOffsetMicros + (isRepetition ? Math.max(transitMicros, lateAttemptMicros) : 0);
+        // A repetition keeps the expiry, so its deadline only proves that the client's time was right. Any allowance
+        // for its
+        // transit could hide a suspension of that length.
+        long allowanceMicros =
+                isRepetition && dispatcher.host.isInsideNode() ? Math.max(transitMicros, lateAttemptMicros) : 0;
+        long arrivalDeadlineMicros = countOffsetMicros == null ? 0 : nowMicros + countOffsetMicros + allowanceMicros;
         boolean isBackdated = !isImport && getVersion().timestamp() <= context.getMaxPosition();
         return new Request.Write(id, items, context, isBackdated, arrivalDeadlineMicros);
     }
@@ -216,8 +219,25 @@ final class WriteOperation extends Operation {
             return timeMicros;
         }
         marginMicros = dispatcher.arrivalMargin.getMarginMicros(nowMicros);
-        countOffsetMicros = timeMicros + transitMicros + marginMicros - nowMicros;
+        countOffsetMicros = timeMicros + Math.max(transitMicros, estimateRepetitionMicros()) + marginMicros - nowMicros;
         return nowMicros + countOffsetMicros;
+    }
+
+    /** Returns the round trip to the farthest replica, which a repetition may have to reach. A node's PTTL must not include it. */
+    private long estimateRepetitionMicros() {
+        if (dispatcher.host.isInsideNode()) {
+            return 0;
+        }
+        ClusterMap map = dispatcher.getMap();
+        List<Integer> roundTrips = map.getSites()
+                .get(Objects.requireNonNull(dispatcher.findSelector()).getPreferredSiteId())
+                .roundTripMicros();
+        long maxMicros = 0;
+        for (Member member : Objects.requireNonNull(shard).members()) {
+            Node node = map.findNode(member.nodeId());
+            maxMicros = node == null ? maxMicros : Math.max(maxMicros, roundTrips.get(node.siteId()));
+        }
+        return maxMicros;
     }
 
     private boolean hasTimeToLive() {

@@ -98,6 +98,27 @@ class AttemptDeadlineTest extends EngineFixture {
     }
 
     @Test
+    void repetitionShortensNoTimeToLiveAfterASuspensionOfAnyLength() {
+        enforceDeadlines();
+        cluster.refuseRequests(0, ErrorCode.WRITE_ABORTED);
+        for (long suspensionMicros = 0; suspensionMicros < 300_000; suspensionMicros += 10_000) {
+            restartEngine(CONFIG);
+            cluster.runFor(1_000_000);
+            cluster.timeStepMicros += suspensionMicros;
+            long callMicros = cluster.getClusterTime();
+
+            Outcome<Version> put = runExpiringPut();
+
+            if (put.isSuccess()) {
+                List<Request.Write> writes = cluster.listRequests(Request.Write.class);
+                assertThat(writes.get(writes.size() - 1).expiry())
+                        .as("suspensionMicros=%d", suspensionMicros)
+                        .isGreaterThanOrEqualTo(callMicros + TIME_TO_LIVE_MICROS);
+            }
+        }
+    }
+
+    @Test
     void repeatsAnExpiringWriteAtADistantReplica() {
         enforceDeadlines();
         cluster.nodes.get(0).mode = FakeCluster.Mode.SILENT;

@@ -6,6 +6,7 @@ import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
@@ -16,10 +17,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which keys enter and leave the cache. The simulator's ReadCacheTest checks that its answers are causal. */
 class CacheAdmissionTest extends EngineFixture {
@@ -27,6 +30,8 @@ class CacheAdmissionTest extends EngineFixture {
 
     private long writeIntervalMicros = Long.MAX_VALUE;
     private int valueBytes = 10;
+    private long expiry = Versioned.NO_EXPIRY;
+    private boolean isHashExpiry;
 
     @BeforeEach
     void startRemoteEngine() {
@@ -224,6 +229,36 @@ class CacheAdmissionTest extends EngineFixture {
         assertThat(isCached()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesNoValueThatHasExpiredDuringASuspension(boolean isField) {
+        isHashExpiry = isField;
+        expiry = cluster.getClusterTime() + 10 * SECOND_MICROS;
+        readKeys(List.of(KEY), 10, 2);
+        assertThat(listRefreshedKeys()).contains(KEY);
+
+        cluster.timeStepMicros = 20 * SECOND_MICROS;
+
+        Outcome<ReadResult> read = cluster.runOperation(callback -> engine.getValue(new SessionState(), KEY, callback));
+        assertThat(read.getResult().isFound()).isFalse();
+    }
+
+    @Test
+    void concurrentReadsOfAnExpiringValueShareTheirRefreshes() {
+        expiry = cluster.getClusterTime() + 100 * SECOND_MICROS;
+        readKeys(List.of(KEY), 10, 2);
+        cluster.runFor(SECOND_MICROS);
+        int earlierCount = cluster.listRequests(Request.Get.class).size();
+        List<Outcome<ReadResult>> reads =
+                Stream.generate(Outcome<ReadResult>::new).limit(1000).toList();
+
+        reads.forEach(read -> engine.getValue(new SessionState(), KEY, read));
+
+        cluster.runFor(SECOND_MICROS);
+        assertThat(reads).allMatch(read -> read.getResult().isFound());
+        assertThat(cluster.listRequests(Request.Get.class)).hasSizeLessThan(earlierCount + 20);
+    }
+
     private void readStably(int secondCount) {
         for (int index = 0; index < 20 * secondCount; index++) {
             engine.getValue(SessionState.createStable(Context.EMPTY, 0), KEY, new Outcome<>());
@@ -245,8 +280,13 @@ class CacheAdmissionTest extends EngineFixture {
                 get.id(),
                 Context.EMPTY.addDot(new Dot(0, position, get.key().getLocator())),
                 new Version(position - 1, writeCount),
-                new byte[valueBytes],
-                cluster.getClusterTime());
+                cluster.getClusterTime() < expiry ? new byte[valueBytes] : null,
+                cluster.getClusterTime(),
+                null,
+                null,
+                isHashExpiry ? Versioned.NO_EXPIRY : expiry,
+                0,
+                isHashExpiry);
     }
 
     private void cacheKey() {

@@ -16,6 +16,10 @@ final class Outcome<T> implements Callback<T> {
         return result != null || failure != null;
     }
 
+    boolean isSuccess() {
+        return result != null;
+    }
+
     T getResult() {
         assertThat(failure).isNull();
         return Objects.requireNonNull(result);

@@ -4,9 +4,11 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.PartitionMask;
+import io.causalkv.core.RetainedReceipts;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -52,6 +54,7 @@ final class PartitionBuffer {
     private @Nullable Key searchedKey;
     private boolean needsOtherFields;
     private boolean hasListedMaskedKeys;
+    private boolean isSweep;
 
     PartitionBuffer(
             Key anyKey,
@@ -73,6 +76,15 @@ final class PartitionBuffer {
         return needsOtherFields;
     }
 
+    void beginSweep() {
+        isSweep = true;
+    }
+
+    /** A sweep deletes only masked values. Their results have one base, so none of them is raised. */
+    boolean isSkippedBySweep(Key key) {
+        return isSweep && !isMaskedInStore(key);
+    }
+
     /** Returns null if the item is absent, deleted, expired or masked. */
     @Nullable
     WriteItem findItem(Key key) {
@@ -80,6 +92,19 @@ final class PartitionBuffer {
             maskedKeys.add(key);
         }
         return findLiveItem(key);
+    }
+
+    /** As {@link #findItem}, but also finds a receipt whose hash has expired or was deleted. */
+    @Nullable
+    WriteItem findReceipt(Key key) {
+        WriteItem item = findItem(key);
+        if (item != null || !stored.hasLevel6() || !RetainedReceipts.canRetain(key)) {
+            return item;
+        }
+        Versioned row = rows.get(key);
+        return row != null && RetainedReceipts.isReceipt(row.value()) && !clock.hasPassed(row.expiry())
+                ? new WriteItem(key, row.version(), row.value(), row.expiry())
+                : findLiveItem(RetainedReceipts.createRetainedKey(key));
     }
 
     /** Returns a view of the live items. */
@@ -111,7 +136,11 @@ final class PartitionBuffer {
     /** Sets the expiry of all fields, of which one must be live. */
     void setFieldExpiry(long expiry) {
         if (expiry == Versioned.NO_EXPIRY) {
-            removeFieldExpiry();
+            if (getMask().hasPendingExpiry()) {
+                writePermanentHeader();
+            } else {
+                confirmPermanentFields();
+            }
             return;
         }
         if (!stored.hasLevel6()) {
@@ -126,9 +155,19 @@ final class PartitionBuffer {
         writeTimer(Math.max(expiry, clock.getRevision() + 1));
     }
 
+    /** Writes the header of fields that have no expiry, because an import may still bring an older one. */
+    void confirmPermanentFields() {
+        if (PartitionHeader.fitsPartition(rootKey) && !getMask().hasPendingExpiry() && hasLiveField()) {
+            writePermanentHeader();
+        }
+    }
+
     /** Even an absent root item gets a tombstone, because an import may still bring an older value. */
     void deletePartition() {
-        List.copyOf(getItems().keySet()).forEach(this::deleteItem);
+        for (Key key : List.copyOf(getItems().keySet())) {
+            retainReceipt(key);
+            deleteItem(key);
+        }
         deleteItem(rootKey);
         removeFieldExpiry();
         if (stored.hasLevel6() && PartitionHeader.fitsPartition(rootKey)) {
@@ -152,6 +191,19 @@ final class PartitionBuffer {
             clock.requireWriteBefore(getMask().pendingExpiry());
         }
         return storeItem(key, value, expiry);
+    }
+
+    /** The receipt's version is at least those of the other writes, so that a concurrent DEL which spares them spares it too. */
+    void writeReceipt(Key key, byte[] value, long expiry) {
+        WriteItem receipt = writeItem(key, value, expiry);
+        if (stored.hasLevel6()) {
+            Version base = writes.values().stream()
+                    .filter(write -> write.key().equals(key) || !PartitionHeader.isReservedKey(write.key()))
+                    .map(WriteItem::version)
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow();
+            writes.put(key, new WriteItem(key, assignVersion.apply(base), receipt.value(), receipt.expiry()));
+        }
     }
 
     WriteItem deleteItem(Key key) {
@@ -214,11 +266,14 @@ final class PartitionBuffer {
         return true;
     }
 
-    /** The timer stays while there may be cleared fields, because it starts their removal. */
     private void removeFieldExpiry() {
-        if (!getMask().hasPendingExpiry()) {
-            return;
+        if (getMask().hasPendingExpiry()) {
+            writePermanentHeader();
         }
+    }
+
+    /** The timer stays while there may be cleared fields, because it starts their removal. */
+    private void writePermanentHeader() {
         writeHeader(mask.clearedThrough(), Versioned.NO_EXPIRY);
         // Even an unchanged timer is written, because only a batch has the partition dot that the readers of fields
         // check.
@@ -279,9 +334,30 @@ final class PartitionBuffer {
         mask = new PartitionMask(clearedThrough, expiry, Versioned.NO_EXPIRY, mask.tombstoneVersion());
     }
 
+    /** Copies the stored row of {@code key} to its reserved key, if it is a receipt that the transaction has not replaced. */
+    private void retainReceipt(Key key) {
+        Versioned row = rows.get(key);
+        if (stored.hasLevel6()
+                && row != null
+                && RetainedReceipts.mustRetain(key, row.value())
+                && !writes.containsKey(key)
+                && row.isLive(clock.getFrontierMicros())) {
+            storeItem(RetainedReceipts.createRetainedKey(key), row.value(), row.expiry());
+        }
+    }
+
     private WriteItem storeItem(Key key, byte @Nullable [] value, long expiry) {
+        Versioned row = rows.get(key);
+        if (row != null && mask.masksItem(key, row.version())) {
+            retainReceipt(key);
+        }
         Versioned previous = findState(key);
-        var item = new WriteItem(key, assignVersion.apply(computeBase(key, previous)), value, expiry);
+        Version version = SweepVersions.removeMark(assignVersion.apply(computeBase(key, previous)));
+        if (isSweep) {
+            version = SweepVersions.markResult(
+                    version, previous == null || PartitionHeader.isFieldKey(key) ? null : previous.version());
+        }
+        var item = new WriteItem(key, version, value, expiry);
         writes.put(key, item);
         if (value == null) {
             writtenFieldKeys.remove(key);

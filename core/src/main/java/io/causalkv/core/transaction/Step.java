@@ -77,6 +77,9 @@ public sealed interface Step {
      */
     record RemoveExpiryIfEmpty(Key key) implements Step {}
 
+    /** Gives the following writes the {@link SweepVersions}, which lose to an import that began shortly before. From feature level 6. */
+    record BeginSweep(Key key) implements Step {}
+
     /** Returns the digest for a later {@link Condition.PartitionUnchanged}. */
     record DigestPartition(Key key) implements Step {}
 

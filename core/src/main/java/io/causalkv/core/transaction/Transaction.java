@@ -5,6 +5,7 @@ import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.RetainedReceipts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -65,6 +66,9 @@ public record Transaction(
         if (receipt != null) {
             keys.add(receipt.key());
         }
+        if (receipt != null && RetainedReceipts.canRetain(receipt.key())) {
+            keys.add(RetainedReceipts.createRetainedKey(receipt.key()));
+        }
         Key lastKey = keys.last();
         boolean usesExpiry = listAllConditions().stream()
                         .anyMatch(condition -> condition instanceof Condition.PartitionExpiryCompares)
@@ -110,7 +114,9 @@ public record Transaction(
     /** Returns whether it has a condition or a step that a node below feature level 6 may not know. */
     public boolean needsLevel6() {
         return listAllConditions().stream().anyMatch(condition -> condition instanceof Condition.TimeBefore)
-                || steps.stream().anyMatch(step -> unwrapStep(step) instanceof Step.RemoveExpiryIfEmpty);
+                || steps.stream()
+                        .map(Transaction::unwrapStep)
+                        .anyMatch(step -> step instanceof Step.RemoveExpiryIfEmpty || step instanceof Step.BeginSweep);
     }
 
     /** Returns the number of conditions and steps. */

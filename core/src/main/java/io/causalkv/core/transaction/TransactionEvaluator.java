@@ -95,14 +95,14 @@ public final class TransactionEvaluator {
 
     private Evaluation computeEvaluation() {
         Receipt receipt = transaction.receipt();
-        WriteItem stored = receipt == null ? null : partition.findItem(receipt.key());
+        WriteItem stored = receipt == null ? null : partition.findReceipt(receipt.key());
         if (stored != null) {
             return new Evaluation(OutcomeCodec.decodeReceipt(stored), List.of(), false);
         }
         TransactionOutcome outcome = computeOutcome();
         if (receipt != null) {
             prepareWrite(receipt.key());
-            partition.writeItem(
+            partition.writeReceipt(
                     receipt.key(), OutcomeCodec.encodeReceipt(outcome), computeExpiry(receipt.expiration()));
         }
         List<WriteItem> writes = partition.finishWrites();
@@ -185,6 +185,10 @@ public final class TransactionEvaluator {
             partition.removeExpiryIfEmpty();
         }
         if (step instanceof Step.Try attempt && findFalseCondition(attempt.conditions()) != NO_FALSE_CONDITION) {
+            if (action instanceof Step.ExpirePartition change
+                    && change.expiration().equals(Expiration.NEVER)) {
+                partition.confirmPermanentFields();
+            }
             return createResult(Status.SKIPPED, 0);
         } else if (action instanceof Step.ReadPartition read) {
             return createReadResult(List.copyOf(partition.getItems().values()), read.includesValues());
@@ -197,6 +201,9 @@ public final class TransactionEvaluator {
         } else if (action instanceof Step.DescribePartition) {
             return describePartition();
         } else if (action instanceof Step.RemoveExpiryIfEmpty) {
+            return createResult(Status.DONE, 0);
+        } else if (action instanceof Step.BeginSweep) {
+            partition.beginSweep();
             return createResult(Status.DONE, 0);
         } else if (!(action instanceof Step.Read || action instanceof Step.Delete)) {
             prepareWrite(action.key());
@@ -268,6 +275,8 @@ public final class TransactionEvaluator {
         } else if (step instanceof Step.AddDecimal add) {
             BigDecimal number = item == null ? BigDecimal.ZERO : Counters.parseDecimal(requireNonNull(item.value()));
             return number == null ? createResult(Status.NOT_A_DECIMAL, 0) : addToDecimal(add, number, currentExpiry);
+        } else if (step instanceof Step.Delete && partition.isSkippedBySweep(step.key())) {
+            return createResult(Status.DONE, 0);
         } else if (step instanceof Step.Delete) {
             // Even an absent item gets a tombstone, because an import may still bring an older value.
             return createWriteResult(item == null ? 0 : 1, partition.deleteItem(step.key()));

@@ -3,6 +3,7 @@ package io.causalkv.core.wire;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.core.RetainedReceipts;
 import io.causalkv.core.Version;
 import io.causalkv.core.WriteItem;
 import io.causalkv.core.transaction.StepResult;
@@ -14,9 +15,6 @@ import java.util.List;
 
 /** The encoding of a {@link TransactionOutcome}, in replies, peer messages and receipts. */
 public final class OutcomeCodec {
-    /** Starts the value of a receipt. Its first byte occurs in no UTF-8 text, and its last is the format's version. */
-    private static final int RECEIPT_MAGIC = 0xFF524301;
-
     private static final List<StepResult.Status> STATUSES = List.of(StepResult.Status.values());
 
     private OutcomeCodec() {}
@@ -31,7 +29,7 @@ public final class OutcomeCodec {
 
     public static byte[] encodeReceipt(TransactionOutcome outcome) {
         ByteBuf output = Unpooled.buffer(64);
-        writeBody(output.writeInt(RECEIPT_MAGIC), outcome);
+        writeBody(output.writeInt(RetainedReceipts.RECEIPT_MAGIC), outcome);
         Limits.checkValueSize(output.readableBytes());
         return ByteBufUtil.getBytes(output);
     }
@@ -40,7 +38,7 @@ public final class OutcomeCodec {
     public static TransactionOutcome decodeReceipt(WriteItem receipt) {
         try {
             return Fields.decodeFully(Unpooled.wrappedBuffer(receipt.value()), input -> {
-                if (input.readInt() != RECEIPT_MAGIC) {
+                if (input.readInt() != RetainedReceipts.RECEIPT_MAGIC) {
                     throw Fields.createMalformed("wrong magic number");
                 }
                 return readBody(input, true);

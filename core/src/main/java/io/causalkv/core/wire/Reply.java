@@ -71,6 +71,7 @@ public sealed interface Reply {
      * @param expiry that of {@code version}, even if it has expired; see {@link Versioned#expiry}
      * @param inherited for a stable read, the causal past of the result alone, without the request's context
      * @param cappedValidity extends {@code validUntil} while a stream of the shard has stopped
+     * @param hasHashExpiry in the mode CACHE_REFRESH, whether the value is a field of a hash that will expire
      */
     record Value(
             long id,
@@ -81,7 +82,8 @@ public sealed interface Reply {
             @Nullable Context inherited,
             @Nullable CappedValidity cappedValidity,
             long expiry,
-            long lossMicros)
+            long lossMicros,
+            boolean hasHashExpiry)
             implements Reply {
         public Value(
                 long id,
@@ -92,7 +94,7 @@ public sealed interface Reply {
                 @Nullable Context inherited,
                 @Nullable CappedValidity cappedValidity,
                 long expiry) {
-            this(id, context, version, value, validUntil, inherited, cappedValidity, expiry, 0);
+            this(id, context, version, value, validUntil, inherited, cappedValidity, expiry, 0, false);
         }
 
         public Value(
@@ -112,12 +114,47 @@ public sealed interface Reply {
 
         public Value withContexts(Context newContext, @Nullable Context newInherited) {
             return new Value(
-                    id, newContext, version, value, validUntil, newInherited, cappedValidity, expiry, lossMicros);
+                    id,
+                    newContext,
+                    version,
+                    value,
+                    validUntil,
+                    newInherited,
+                    cappedValidity,
+                    expiry,
+                    lossMicros,
+                    hasHashExpiry);
+        }
+
+        public Value withHashExpiry(boolean isSet) {
+            return isSet == hasHashExpiry
+                    ? this
+                    : new Value(
+                            id,
+                            context,
+                            version,
+                            value,
+                            validUntil,
+                            inherited,
+                            cappedValidity,
+                            expiry,
+                            lossMicros,
+                            isSet);
         }
 
         @Override
         public Value withLossMicros(long timeMicros) {
-            return new Value(id, context, version, value, validUntil, inherited, cappedValidity, expiry, timeMicros);
+            return new Value(
+                    id,
+                    context,
+                    version,
+                    value,
+                    validUntil,
+                    inherited,
+                    cappedValidity,
+                    expiry,
+                    timeMicros,
+                    hasHashExpiry);
         }
 
         public int getValueSize() {

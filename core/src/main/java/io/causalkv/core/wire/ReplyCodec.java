@@ -49,6 +49,9 @@ public final class ReplyCodec {
     private static final int INHERITED_FLAG = 1;
     private static final int CAPPED_VALIDITY_FLAG = 2;
 
+    /** Clients of release 0.4.0 ignore it. */
+    private static final int HASH_EXPIRY_FLAG = 4;
+
     private static final int CAN_WAIT_FLAG = 1;
     private static final int REFUSES_LAST_RESORT_FLAG = 2;
 
@@ -72,7 +75,7 @@ public final class ReplyCodec {
             }
             writeNullableBytes(output, value.value());
             writeVarLong(output, value.validUntil());
-            writeValueExtensions(output, value.inherited(), value.cappedValidity());
+            writeValueExtensions(output, value);
         } else if (reply instanceof Reply.Done done) {
             writeContext(writeHeader(output, DONE, reply), done.context());
         } else if (reply instanceof Reply.Page page) {
@@ -178,11 +181,15 @@ public final class ReplyCodec {
         return output.writeByte(type).writeLong(reply.id());
     }
 
-    /** Writes nothing if both are null, and otherwise a byte of flags and those that are present. */
-    private static void writeValueExtensions(
-            ByteBuf output, @Nullable Context inherited, @Nullable CappedValidity capped) {
-        if (inherited != null || capped != null) {
-            output.writeByte((inherited == null ? 0 : INHERITED_FLAG) | (capped == null ? 0 : CAPPED_VALIDITY_FLAG));
+    /** Writes nothing if no flag is set, and otherwise a byte of flags and the fields that are present. */
+    private static void writeValueExtensions(ByteBuf output, Reply.Value value) {
+        Context inherited = value.inherited();
+        CappedValidity capped = value.cappedValidity();
+        int flags = (inherited == null ? 0 : INHERITED_FLAG)
+                | (capped == null ? 0 : CAPPED_VALIDITY_FLAG)
+                | (value.hasHashExpiry() ? HASH_EXPIRY_FLAG : 0);
+        if (flags != 0) {
+            output.writeByte(flags);
             writeInherited(output, inherited);
         }
         if (capped != null) {
@@ -207,7 +214,9 @@ public final class ReplyCodec {
                 validUntil,
                 (flags & INHERITED_FLAG) == 0 ? null : readContext(input),
                 (flags & CAPPED_VALIDITY_FLAG) == 0 ? null : new CappedValidity(readVarLong(input), readContext(input)),
-                expiry);
+                expiry,
+                0,
+                (flags & HASH_EXPIRY_FLAG) != 0);
     }
 
     /** The field is last and has no marker. */

@@ -302,7 +302,7 @@ public sealed interface Request {
         UNMASKED,
         /**
          * As MASKED, but the page ends only at its limit or with the range, however many deleted items it passes. Its values are
-         * empty, and a field has the pending expiry of its partition. It needs feature level 6, and one ascending page.
+         * empty but for the magic number of a receipt, and a field has the pending expiry of its partition. It needs feature level 6, and one ascending page.
          */
         FIRST_FIELD
     }

@@ -45,6 +45,7 @@ public final class TransactionCodec {
     private static final int DESCRIBE_PARTITION = 10;
     private static final int ADD_DECIMAL = 11;
     private static final int REMOVE_EXPIRY_IF_EMPTY = 12;
+    private static final int BEGIN_SWEEP = 13;
 
     private static final List<Condition.Relation> RELATIONS = List.of(Condition.Relation.values());
 
@@ -147,6 +148,8 @@ public final class TransactionCodec {
             writeHeader(output, DESCRIBE_PARTITION, key);
         } else if (step instanceof Step.RemoveExpiryIfEmpty) {
             writeHeader(output, REMOVE_EXPIRY_IF_EMPTY, key);
+        } else if (step instanceof Step.BeginSweep) {
+            writeHeader(output, BEGIN_SWEEP, key);
         } else if (step instanceof Step.Delete) {
             writeHeader(output, DELETE, key);
         } else {
@@ -176,6 +179,7 @@ public final class TransactionCodec {
             case DESCRIBE_PARTITION -> new Step.DescribePartition(key);
             case ADD_DECIMAL -> new Step.AddDecimal(key, readBytes(input));
             case REMOVE_EXPIRY_IF_EMPTY -> new Step.RemoveExpiryIfEmpty(key);
+            case BEGIN_SWEEP -> new Step.BeginSweep(key);
             default -> throw createMalformed("unknown step type " + type);
         };
     }

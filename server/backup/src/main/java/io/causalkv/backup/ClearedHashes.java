@@ -4,6 +4,7 @@ import io.causalkv.backup.file.Item;
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.PartitionMask;
+import io.causalkv.core.RetainedReceipts;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import java.util.HashMap;
@@ -52,8 +53,13 @@ final class ClearedHashes {
             observeItem(key, item);
         }
         PartitionMask known = masksByPartition.isEmpty() ? null : masksByPartition.get(key.toPartition());
-        if (item.value() == null || (known != null && known.masksItem(key, item.version()))) {
+        if (item.value() == null) {
             return null;
+        }
+        if (known != null && known.masksItem(key, item.version())) {
+            return RetainedReceipts.mustRetain(key, item.value())
+                    ? new Item(RetainedReceipts.createRetainedKey(key), item.version(), item.value(), item.expiry())
+                    : null;
         }
         if (PartitionHeader.isHeaderKey(key)) {
             PartitionMask applied = known != null ? known : PartitionMask.computeMask(item, null, cutPosition);

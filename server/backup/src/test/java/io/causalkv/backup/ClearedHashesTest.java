@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.causalkv.backup.file.Item;
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.RetainedReceipts;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
+import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.core.wire.OutcomeCodec;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +43,18 @@ final class ClearedHashesTest {
                         new Item(PartitionHeader.createTombstoneKey(HASH), new Version(20, 0), null),
                         new Item(lastField, new Version(10, 0), new byte[1])))
                 .isEmpty();
+    }
+
+    @Test
+    void movesMaskedReceiptToItsReservedKey() {
+        Key receiptKey = HASH.withSortKey(new byte[] {1});
+        byte[] receipt = OutcomeCodec.encodeReceipt(new TransactionOutcome(true, -1, List.of(), false));
+
+        assertThat(exportItems(
+                        new Item(receiptKey, new Version(10, 0), receipt),
+                        new Item(PartitionHeader.createTombstoneKey(HASH), new Version(20, 0), null)))
+                .extracting(Item::key, Item::value)
+                .containsExactly(tuple(RetainedReceipts.createRetainedKey(receiptKey), receipt));
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.RetainedReceipts;
 import io.causalkv.core.wire.Request;
 import io.causalkv.server.security.Right;
 import java.util.ArrayDeque;
@@ -78,8 +79,12 @@ final class AtomicDeletion {
     /** A key whose newest write is unreachable counts as existing. The batch supersedes that write. */
     private void prepareBatch(Key stringKey, Runnable onDone) {
         MultiBlock block = execution.findBlock();
-        Consumer<List<Key>> onKeys = keys -> {
-            List<Key> fieldKeys = keys.stream()
+        Consumer<List<ReadResult>> onItems = items -> {
+            List<Key> keys = items.stream().map(ReadResult::key).toList();
+            // The sweep moves a receipt before it deletes it.
+            List<Key> fieldKeys = items.stream()
+                    .filter(item -> !RetainedReceipts.mustRetain(item.key(), item.value()))
+                    .map(ReadResult::key)
                     .filter(PartitionHeader::isFieldKey)
                     .limit(MAX_FIELD_COUNT)
                     .toList();
@@ -101,17 +106,13 @@ final class AtomicDeletion {
                         new KeyRange(stringKey, null),
                         limit,
                         Request.ScanMode.FIRST_FIELD,
-                        execution.handleWith(
-                                page -> onKeys.accept(page.items().stream()
-                                        .map(ReadResult::key)
-                                        .toList()),
-                                failure -> {
-                                    if (failure.code() == ErrorCode.REPLICA_BEHIND) {
-                                        onKeys.accept(List.of(stringKey));
-                                    } else {
-                                        execution.finishWithFailure(failure);
-                                    }
-                                }));
+                        execution.handleWith(page -> onItems.accept(page.items()), failure -> {
+                            if (failure.code() == ErrorCode.REPLICA_BEHIND) {
+                                onItems.accept(List.of(new ReadResult(stringKey, null, null)));
+                            } else {
+                                execution.finishWithFailure(failure);
+                            }
+                        }));
     }
 
     private void addBatch(Key stringKey, List<Key> fieldKeys) {

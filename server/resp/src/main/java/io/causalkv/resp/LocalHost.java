@@ -31,6 +31,11 @@ final class LocalHost extends NettyHost {
     }
 
     @Override
+    public boolean isInsideNode() {
+        return true;
+    }
+
+    @Override
     public Connection openConnection(Address address, ConnectionListener listener) {
         return address.equals(localAddress) ? new LocalConnection(listener) : super.openConnection(address, listener);
     }

@@ -2,7 +2,13 @@ package io.causalkv.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.core.Expiration;
+import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.core.transaction.Receipt;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -13,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expiry of a whole hash, against node processes. */
 @Tag("process")
@@ -82,6 +89,26 @@ class HashExpiryTest {
             })
     void countsOfABatchFollowItsEarlierCommands(String commands, String expectedReply) throws Exception {
         assertThat(runCommands(commands)).isEqualTo(expectedReply);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DEL #", "MULTI;DEL #;HSET # a 1;EXEC", "MULTI;DEL #;HINCRBY # a 1;EXEC", "EXPIRE # 0"})
+    void receiptOutlastsItsHash(String commands) throws Exception {
+        String name = UUID.randomUUID().toString();
+        Transaction sale = Transaction.of(new Step.Add(Key.of(RedisKeys.DEFAULT_KEYSPACE, null, name, "stock"), -1))
+                .withReceipt(new Receipt(Key.of(RedisKeys.DEFAULT_KEYSPACE, null, name, "order"), Expiration.NEVER));
+        try (var redis = new RawClient(CLUSTER.getPort("a"));
+                CausalKvClient client = CausalKvClient.createBuilder()
+                        .setSeeds(CLUSTER.getCluster().getSeedAddresses().toArray(String[]::new))
+                        .connect()) {
+            client.openSession().runTransaction(sale);
+            TestClusters.waitUntil(() -> redis.runLine("HLEN " + name).equals(":2"));
+
+            redis.runPipeline(List.of(commands.replace("#", name).split(";")));
+
+            assertThat(redis.runLine("HEXISTS " + name + " order")).isEqualTo(":0");
+            assertThat(client.openSession().runTransaction(sale).isReplayed()).isTrue();
+        }
     }
 
     @Test

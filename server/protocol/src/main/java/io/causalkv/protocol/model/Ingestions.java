@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The repository restores of a cluster, finished or not. Immutable.
@@ -47,6 +48,14 @@ public final class Ingestions {
         return endsByKeyspace.isEmpty()
                 ? endOfAllKeyspaces
                 : Math.max(endOfAllKeyspaces, endsByKeyspace.getOrDefault(key.getKeyspace(), NEVER));
+    }
+
+    /** Returns a cancelled ingestion into the keyspace of {@code key}, whose rows only some replicas may have, or null. */
+    public @Nullable PurgeHold findCancelledHold(Key key) {
+        return holds.stream()
+                .filter(hold -> !hold.isActive() && !hold.isFinished() && hold.ingestsKeyspace(key))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the highest {@link #findEnd} of any key. */

@@ -30,7 +30,8 @@ final class ChangeRing {
     /** The number of consecutive entries that share a lowest position. */
     private static final int CHUNK_SIZE = 64;
 
-    record Change(Key key, long position) {}
+    /** {@code timestamp} is that of the version. */
+    record Change(Key key, long position, long timestamp) {}
 
     /** Each write up to {@code position} has settled, and each entry below {@code offset} is in the store or enters again. */
     record Mark(long offset, long position) {}
@@ -104,7 +105,7 @@ final class ChangeRing {
     void addRow(Row row) {
         if (positionsByPublishedWrite.isEmpty()
                 || positionsByPublishedWrite.remove(new WriteId(row.key(), row.version())) == null) {
-            addChange(new Change(row.key(), row.position()));
+            addChange(new Change(row.key(), row.position(), row.version().timestamp()));
         }
     }
 
@@ -125,7 +126,8 @@ final class ChangeRing {
                 if (write.isCommitted() && write.hasDependenciesWithin(frontier) && hasFeed.test(write.getKey())) {
                     for (WriteItem item : write.getEntry().items()) {
                         positionsByPublishedWrite.put(new WriteId(item.key(), item.version()), write.getPosition());
-                        addChange(new Change(item.key(), write.getPosition()));
+                        addChange(new Change(
+                                item.key(), write.getPosition(), item.version().timestamp()));
                     }
                 }
             }

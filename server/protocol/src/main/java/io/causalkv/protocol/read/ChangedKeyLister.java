@@ -15,6 +15,7 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.Replica;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -124,10 +125,14 @@ final class ChangedKeyLister {
                 hasReachedTarget ? previous.withTarget(endOffset, computePosition(node, replica)) : previous;
         long lastOffset = Math.min(Math.min(endOffset, hint.targetOffset()), hint.ringOffset() + MAX_VISITED_COUNT);
         long nextOffset = hint.ringOffset();
+        var timestampsByKey = new HashMap<Key, Long>();
         for (; nextOffset < lastOffset && listedKeys.size() < request.limit(); nextOffset++) {
             ChangeRing.Change change = ring.getChange(nextOffset);
             long offset = nextOffset;
-            if (change.position() > cursor.position()) {
+            // A write that loses, as an import's can, must not postpone its key: another replica may not list it.
+            if (change.position() > cursor.position()
+                    && change.timestamp() > timestampsByKey.getOrDefault(change.key(), -1L)) {
+                timestampsByKey.put(change.key(), change.timestamp());
                 addKey(change.key(), () -> cursor.withHint(hint.withRingOffset(offset), 0));
             }
         }

@@ -6,6 +6,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.PartitionMask;
+import io.causalkv.core.RetainedReceipts;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
@@ -236,7 +237,10 @@ final class Cycle {
             environment.replyBytes().addAndGet(pending.replaceReplyBytes(replyBytes));
             pending.setProvesAbsence(provesAbsence);
             guards.addWrites(request, writes, new PartitionRows(states, hasAllFields, hasLevel6), frontierMicros);
-            readKeys.addAll(scope.keys());
+            // A decision writes a retained receipt only together with the receipt's own key.
+            scope.keys().stream()
+                    .filter(key -> scope.keys().size() == 1 || !RetainedReceipts.isRetainedKey(key))
+                    .forEach(readKeys::add);
             readsWholePartition |= hasAllFields;
             members.add(new Member(pending, outcome, context, hasWrites, hasWrites || overlaid != null));
         }

@@ -2,6 +2,7 @@ package io.causalkv.protocol.transaction;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.RetainedReceipts;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
@@ -44,6 +45,7 @@ final class GuardBuilder {
         Receipt receipt = request.transaction().receipt();
         List<WriteItem> guarded = writes.stream()
                 .filter(write -> !PartitionHeader.isTimerKey(write.key())
+                        && !RetainedReceipts.isRetainedKey(write.key())
                         && (receipt == null || !receipt.key().equals(write.key())))
                 .toList();
         hasMixedVersions |= ResultVersions.hasLowerVersion(guarded, ResultVersions.findCommonVersion(guarded));

@@ -139,7 +139,7 @@ public final class HashExpiryCheck {
                 long damageCount = node.state().getDamageCount();
                 MaskLookup.findMask(node, replica, key, write.context(), mask -> {
                     if (node.state().getDamageCount() == damageCount) {
-                        checkMask(mask);
+                        checkMask(replica, mask);
                     } else {
                         run();
                     }
@@ -177,21 +177,34 @@ public final class HashExpiryCheck {
             return false;
         }
 
-        private void checkMask(PartitionMask mask) {
+        private void checkMask(Replica replica, PartitionMask mask) {
             long timestamp = write.version().timestamp();
             long expiry = Math.min(mask.pendingExpiry(), mask.passedExpiry());
             Key field = findField(write, true);
             boolean deletesHash = deletesHash(write);
-            if ((field != null && mask.masksByTime(timestamp))
-                    || (deletesHash
-                            && timestamp < expiry
-                            && expiry <= node.clock().getTimeMicros())) {
+            if ((field != null && mask.masksByTime(timestamp)) || (deletesHash && mayFollowExpiry(replica, expiry))) {
                 refuseVersion();
             } else if (field != null && !deletesHash && mask.hasPendingExpiry() && timestamp < expiry) {
                 checkFields(field, expiry);
             } else {
                 writeService.accept(write, onReply);
             }
+        }
+
+        /**
+         * Returns whether a session may have seen an expiry that is above the write's timestamp. This node's frontier may not show that header
+         * yet, and a replica that lags the frontier may lack it.
+         */
+        private boolean mayFollowExpiry(Replica replica, long visibleExpiry) {
+            long timestamp = write.version().timestamp();
+            long timeMicros = node.clock().getTimeMicros();
+            Context frontier = node.state().getFrontier();
+            return (timestamp < visibleExpiry && visibleExpiry <= timeMicros)
+                    || MaskLookup.holdsExpiryBetween(replica, key, timestamp, timeMicros)
+                    || (timeMicros - timestamp > node.getTimeoutMicros()
+                            && replica.getStreams().stream()
+                                    .anyMatch(stream -> replica.getReadablePosition(stream)
+                                            < frontier.getLimit(stream.getOrigin())));
         }
 
         private void checkFields(Key field, long expiry) {

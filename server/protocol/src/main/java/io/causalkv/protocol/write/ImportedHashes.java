@@ -11,6 +11,7 @@ import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.core.transaction.SweepVersions;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.model.PurgeHold;
@@ -213,7 +214,7 @@ public final class ImportedHashes {
         /** The header of an unfinished import may precede its fields. */
         private boolean hasOlderHeader() {
             Version version = Objects.requireNonNull(header).version();
-            return version.getWriteTime() < hold.minTimestamp()
+            return (version.getWriteTime() < hold.minTimestamp() || SweepVersions.isSweepResult(version))
                     && (version.isResult() || !node.state().getHolds().admitsVersion(version));
         }
 

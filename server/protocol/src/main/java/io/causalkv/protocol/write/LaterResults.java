@@ -4,6 +4,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.SweepVersions;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.model.ReplicaStatus;
@@ -132,6 +133,7 @@ final class LaterResults {
     /** Returns whether the item would replace {@code version}, although that was written later. */
     private static boolean isLaterResult(@Nullable Version version, Request.Write request) {
         return version != null
+                && !SweepVersions.isSweepResult(version)
                 && version.revision() > request.version().timestamp()
                 && request.version().isNewerThan(version);
     }

@@ -143,6 +143,37 @@ final class EmptiedHashTest {
     }
 
     @Test
+    void refusesLateDeletionAtOriginWhoseFrontierHidesTheExpiry() {
+        Context context = hash.putFields(1, Context.EMPTY, "old");
+        Request.Write delayed = hash.createWrite(context, List.of(), List.of(KEY, HashCluster.TOMBSTONE_KEY));
+        long expiry = getTime() + 200 * MILLISECOND;
+        hash.setExpiry(context, expiry);
+        hash.putFields(1, context, "new");
+        hash.cluster.runUntil(() -> getTime() > expiry + 10 * MILLISECOND, SECOND);
+
+        assertRefusal(hash.cluster.sendRequest(2, delayed), ErrorCode.VERSION_EXPIRED);
+    }
+
+    @Test
+    void lateDeletionAtOriginWithoutHeaderRevivesNoField() {
+        Context context = hash.putFields(1, Context.EMPTY, "old");
+        hash.cluster.runFor(SECOND);
+        Request.Write delayed = hash.createWrite(context, List.of(), List.of(KEY, HashCluster.TOMBSTONE_KEY));
+        hash.cluster.setDropFilter((senderId, receiverId, message) -> receiverId == 2
+                && ((senderId == 0 && message instanceof PeerMessage.Append)
+                        || message instanceof PeerMessage.TransferChunk));
+        context = hash.putFields(1, hash.setExpiry(context, getTime() + 2 * SECOND), "new");
+        hash.cluster.runFor(6 * SECOND);
+        assertThat(hash.readHash(1, context)).isEmpty();
+
+        Reply reply = hash.cluster.sendRequest(2, delayed);
+
+        hash.cluster.setDropFilter((_, _, _) -> false);
+        hash.cluster.runFor(6 * SECOND);
+        assertThat(hash.readHash(1, context)).as("after %s", reply).isEmpty();
+    }
+
+    @Test
     void refusesPutIfExpiryOfEmptiedHashPassesBeforeItsTransaction() {
         long expiry = getTime() + 2 * SECOND;
         emptyHashConcurrently(expiry);

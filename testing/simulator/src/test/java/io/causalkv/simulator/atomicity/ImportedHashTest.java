@@ -9,11 +9,13 @@ import static io.causalkv.simulator.support.TransactionCluster.assertRefusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.ImportedVersions;
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Reply;
@@ -85,6 +87,44 @@ final class ImportedHashTest {
     }
 
     @Test
+    void importedExpiryLosesToLaterPersistOfPermanentHash() {
+        startImport();
+        hash.putFields(1, Context.EMPTY, "later");
+        var hasExpiry = new Condition.PartitionExpiryCompares(KEY, Condition.Relation.BELOW, Expiration.NEVER);
+        hash.cluster.runTransaction(
+                0,
+                Transaction.of(
+                        new Step.Try(List.of(hasExpiry), new Step.ExpirePartition(KEY, Expiration.NEVER, true))));
+
+        importField("imported");
+        importExpiry(getTime() + LONG_TIME_TO_LIVE_MICROS);
+
+        assertHash(Versioned.NO_EXPIRY, "imported", "later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void winsOverSweepButNotOverTransactionBeforeItsHoldIsKnown(boolean deletesField) {
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "a", "b"), getTime() + SECOND);
+        hash.cluster.runFor(PURGE_MICROS);
+        long timestamp = getTime();
+        SimulatedSweeper.startSweeps(hash.cluster);
+        hash.cluster.runUntil(
+                () -> hash.cluster.nodes.getNode(1).getRows().stream().allMatch(Row::isTombstone), 4 * SECOND);
+        if (deletesField) {
+            hash.cluster.runTransaction(0, Transaction.of(new Step.Delete(toField("a"))));
+        }
+        startImport(timestamp);
+        long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
+
+        importField("a");
+        importField("b");
+        importExpiry(expiry);
+
+        assertHash(expiry, deletesField ? new String[] {"b"} : new String[] {"a", "b"});
+    }
+
+    @Test
     void refusesHeaderWhileStoredExpiryIsPassing() {
         long storedExpiry = getTime() + 5 * SECOND;
         hash.setExpiry(hash.putFields(1, Context.EMPTY, "stored"), storedExpiry);
@@ -131,6 +171,19 @@ final class ImportedHashTest {
         importExpiry(passedExpiry);
 
         assertHash(Versioned.NO_EXPIRY, "expired", "stored");
+    }
+
+    /** A known issue. With a fix, both fields have the file's expiry. */
+    @Test
+    void isExpectedToFailToKeepExpiryAcrossPutThatPrecedesTheImportedFields() {
+        startImport();
+        importExpiry(getTime() + LONG_TIME_TO_LIVE_MICROS);
+        hash.cluster.runFor(PURGE_MICROS);
+
+        hash.putFields(1, Context.EMPTY, "later");
+        importField("imported");
+
+        assertHash(Versioned.NO_EXPIRY, "imported", "later");
     }
 
     /** With 2 s, the stored expiry passes before the item arrives. */

@@ -26,6 +26,7 @@ import io.causalkv.core.wire.Request.ReadMode;
 import io.causalkv.core.wire.Request.ScanMode;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.HashCluster;
@@ -132,6 +133,100 @@ final class PartitionMaskReadTest {
                 ErrorCode.REPLICA_BEHIND);
     }
 
+    /** A known issue. With a fix, the get returns the field, since a plain batch sets no expiry. */
+    @Test
+    void isExpectedToFailToServeRewrittenFieldBehindUnreachableBatch() {
+        hash.cluster.setDropFilter((senderId, receiverId, _) -> senderId == 0 && receiverId == 2);
+        Context context = hash.putFields(1, hash.putFields(0, Context.EMPTY, "a", "b"), "a");
+        hash.cluster.runFor(20 * MILLISECOND);
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 60 * SECOND, 0, 1);
+        hash.cluster.runFor(5 * SECOND);
+
+        TransactionCluster.assertRefusal(
+                hash.cluster.sendRequest(2, new Request.Get(0, toField("a"), context, ReadMode.LATEST, true)),
+                ErrorCode.REPLICA_BEHIND);
+        Reply.Value field = hash.getField(2, Context.EMPTY, "a", ReadMode.LATEST);
+        assertThat(field.value()).isNotNull();
+    }
+
+    /** A known issue. With a fix, the field is served like the string. */
+    @Test
+    void isExpectedToFailToServeRewrittenFieldOfLostShard() {
+        hash.putFields(1, Context.EMPTY, "a");
+        hash.cluster.runFor(2 * SECOND);
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 5 * SECOND, 2);
+        hash.cluster.runFor(3 * SECOND);
+        hash.putFields(1, Context.EMPTY, "a");
+        hash.cluster.runFor(SECOND);
+        List<SimulatedNode> holders = hash.cluster.nodes.getNodes().subList(0, 2);
+        holders.forEach(SimulatedNode::killNode);
+        holders.forEach(SimulatedNode::wipeDisk);
+        hash.cluster.runFor(SECOND);
+        holders.forEach(SimulatedNode::startNode);
+        hash.cluster.runFor(20 * SECOND);
+
+        Context context = hash.cluster.sendWrite(2, hash.cluster.createWrite(KEY, "rewritten"));
+        context = hash.putFields(2, context, "a");
+
+        assertThat(hash.cluster.sendRequest(2, new Request.Get(0, KEY, context, ReadMode.LATEST, true)))
+                .isInstanceOf(Reply.Value.class);
+        assertThat(hash.cluster.sendRequest(2, new Request.Get(0, toField("a"), context, ReadMode.LATEST, true)))
+                .isInstanceOf(Reply.Failure.class);
+    }
+
+    @Test
+    void tellsCacheThatFieldWillExpire() {
+        Context context = hash.putFields(1, Context.EMPTY, "a");
+        assertThat(hash.getField(1, context, "a", ReadMode.CACHE_REFRESH).hasHashExpiry())
+                .isFalse();
+
+        context = hash.setExpiry(context, getTime() + 60 * SECOND);
+
+        assertThat(hash.getField(1, context, "a", ReadMode.CACHE_REFRESH).hasHashExpiry())
+                .isTrue();
+    }
+
+    @Test
+    void reportsNoExpiryThatDeletionOfTwoUnreachableReplicasMayEnd() {
+        startFourReplicasWithExpiringHash();
+        hash.cluster.setDropFilter((senderId, receiverId, _) -> senderId < 2 != receiverId < 2);
+        hash.deleteHash(0, Context.EMPTY);
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 15 * SECOND, 0, 1);
+        hash.cluster.setDropFilter((_, _, _) -> false);
+        hash.cluster.runFor(4 * SECOND);
+        Context context = hash.putFields(2, Context.EMPTY, "later");
+        hash.cluster.runFor(7 * SECOND);
+
+        assertThat(List.of(
+                        new Request.Get(0, toField("later"), context, ReadMode.LATEST, true),
+                        new Request.Scan(0, ALL_ITEMS, 10, context, true, false, Request.Scan.SINGLE_PAGE)))
+                .allSatisfy(read ->
+                        TransactionCluster.assertRefusal(hash.cluster.sendRequest(2, read), ErrorCode.REPLICA_BEHIND));
+        assertThat(hash.getField(2, context, "earlier", ReadMode.LATEST).value())
+                .isNull();
+        hash.cluster.runFor(15 * SECOND);
+        assertThat(hash.readHash(2, context)).containsExactly("later");
+    }
+
+    /** A known issue. With a fix, the field stays absent, or its first read is refused. */
+    @Test
+    void isExpectedToFailToKeepFieldExpiredAfterUnacknowledgedDeletionOfCrashedOrigin() {
+        startFourReplicasWithExpiringHash();
+        hash.cluster.setDropFilter((senderId, _, _) -> senderId == 0);
+        var _ = hash.cluster.startRequest(
+                0, hash.createWrite(Context.EMPTY, List.of(), List.of(KEY, HashCluster.TOMBSTONE_KEY)));
+        hash.cluster.runFor(100 * MILLISECOND);
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 15 * SECOND, 0);
+        hash.cluster.setDropFilter((_, _, _) -> false);
+        hash.cluster.runFor(4 * SECOND);
+        Context context = hash.putFields(2, Context.EMPTY, "later");
+        hash.cluster.runFor(7 * SECOND);
+
+        assertThat(hash.readHash(2, context)).isEmpty();
+        hash.cluster.runFor(15 * SECOND);
+        assertThat(hash.readHash(2, context)).containsExactly("later");
+    }
+
     @Test
     void findsFirstFieldOfChangingHashBehindTombstones() {
         for (int batch = 0; batch < 12; batch++) {
@@ -210,6 +305,13 @@ final class PartitionMaskReadTest {
                 .containsExactly(tuple(toField("counter").getSortKey(), expiry));
         hash.cluster.runFor(4 * SECOND);
         assertThat(hash.readHash(1, context)).isEmpty();
+    }
+
+    private void startFourReplicasWithExpiringHash() {
+        hash = new HashCluster(new TransactionCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2, 3), List.of(1, 3, 4))), ProtocolConfig.DEFAULT));
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "earlier"), getTime() + 10 * SECOND);
+        hash.cluster.runFor(SECOND);
     }
 
     private long getTime() {

@@ -9,6 +9,7 @@ import static io.causalkv.simulator.support.TransactionCluster.KEY;
 import static io.causalkv.simulator.support.TransactionCluster.PURGE_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.PartitionHeader;
@@ -108,14 +109,7 @@ final class HashSweepTest {
     @Test
     void retainedTombstonesCountTowardNoLimitOfTransaction() {
         holdTombstones();
-        for (int offset = 0; offset <= Limits.MAX_TRANSACTION_READ_ITEMS; offset += 1000) {
-            List<Key> keys = IntStream.range(offset, offset + 1000)
-                    .mapToObj(number -> toField("deleted" + number))
-                    .toList();
-            hash.cluster.sendWrite(1, hash.createWrite(Context.EMPTY, List.of(), keys));
-        }
-        hash.putFields(1, Context.EMPTY, "a");
-        hash.cluster.runFor(PURGE_MICROS);
+        deleteMoreFieldsThanTransactionCanRead();
 
         assertThat(hash.cluster.nodes.getNode(0).getRows()).hasSizeGreaterThan(Limits.MAX_TRANSACTION_READ_ITEMS);
         assertThat(hash.cluster
@@ -123,6 +117,18 @@ final class HashSweepTest {
                         .getLastResult()
                         .number())
                 .isEqualTo(1);
+    }
+
+    /** A known issue. With a fix, the read returns the one live field. */
+    @Test
+    void isExpectedToFailToIgnoreOldTombstonesWhileReplicaIsDown() {
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 10 * PURGE_MICROS, 2);
+        hash.cluster.runFor(4 * SECOND);
+        deleteMoreFieldsThanTransactionCanRead();
+
+        TransactionCluster.assertRefusal(
+                hash.cluster.sendTransaction(0, Transaction.of(new Step.ReadPartition(KEY, true))),
+                ErrorCode.BATCH_TOO_LARGE);
     }
 
     @Test
@@ -142,6 +148,17 @@ final class HashSweepTest {
                 1, new Request.Write(0, toField("a"), new byte[1], new Version(timestamp, 0), Context.EMPTY));
 
         assertThat(hash.readHash(2, context)).containsExactly("a");
+    }
+
+    private void deleteMoreFieldsThanTransactionCanRead() {
+        for (int offset = 0; offset <= Limits.MAX_TRANSACTION_READ_ITEMS; offset += 1000) {
+            List<Key> keys = IntStream.range(offset, offset + 1000)
+                    .mapToObj(number -> toField("deleted" + number))
+                    .toList();
+            hash.cluster.sendWrite(1, hash.createWrite(Context.EMPTY, List.of(), keys));
+        }
+        hash.putFields(1, Context.EMPTY, "a");
+        hash.cluster.runFor(PURGE_MICROS);
     }
 
     private void holdTombstones() {

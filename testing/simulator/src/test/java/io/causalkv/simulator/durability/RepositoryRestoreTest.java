@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.FeedRetention;
@@ -122,6 +123,33 @@ class RepositoryRestoreTest {
         assertRefusal(readChanges(1, RESTORED_KEY, copy), ErrorCode.FEED_EXPIRED);
         assertThat(readChanges(1, RESTORED_KEY, openCursor(RESTORED_KEY))).isInstanceOf(Reply.Changes.class);
         assertThat(readChanges(1, OTHER_KEY, otherCursor)).isInstanceOf(Reply.Changes.class);
+    }
+
+    @Test
+    void expiresTheCursorsFromBeforeTheRepairOfACancelledRestore() {
+        cancelRestoreThatOnlyNode2HasIngested();
+        ShardCursor cursor = openCursor(RESTORED_KEY);
+
+        cluster.runUntil(() -> !listRestoredValues(0).isEmpty(), 300 * SECOND);
+
+        cluster.runFor(SECOND);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            assertRefusal(readChanges(nodeId, RESTORED_KEY, cursor), ErrorCode.FEED_EXPIRED);
+        }
+    }
+
+    /** A known issue. With a fix, the second get finds the value or is refused. */
+    @Test
+    void isExpectedToFailToKeepReadsMonotonicAfterACancelledRestore() {
+        cancelRestoreThatOnlyNode2HasIngested();
+
+        var first = (Reply.Value)
+                cluster.sendRequest(2, new Request.Get(0, RESTORED_KEY, Context.EMPTY, Request.ReadMode.LATEST, false));
+        var second = (Reply.Value) cluster.sendRequest(
+                0, new Request.Get(0, RESTORED_KEY, first.context(), Request.ReadMode.LATEST, false));
+
+        assertThat(first.value()).isNotNull();
+        assertThat(second.value()).isNull();
     }
 
     @Test
@@ -252,6 +280,21 @@ class RepositoryRestoreTest {
                 cluster.testbed.ledger(),
                 RESTORED_KEYS,
                 cluster.testbed.environment().random().splitSource());
+    }
+
+    private void cancelRestoreThatOnlyNode2HasIngested() {
+        startCluster(6, 3600);
+        long timestamp = cluster.getCluster().getClusterTimeMicros() - 3600 * SECOND;
+        SimulatedRestore restore = startRestore();
+        restore.setSuspended(true);
+        cluster.runFor(2 * SECOND);
+        Row row = cluster.testbed
+                .ledger()
+                .addRestoredWrite(RESTORED_KEY, false, new Version(timestamp, 0), timestamp + 1);
+        cluster.getNode(2).ingestRows(List.of(row));
+        cluster.testbed.ledger().recordIngestion(cluster.getNode(2), row);
+        restore.cancelRestore();
+        finishRestore(restore);
     }
 
     private void finishRestore(SimulatedRestore restore) {

@@ -1,0 +1,9 @@
+# A put that was repeated after a short suspension expired early
+
+- **Found by:** a reader of the code (a model).
+- **Symptom:** By reading: a value could expire early by its retry's transit time, if the client was suspended just before the put and the first reply was lost.
+- **Cause:** A repetition keeps its expiry, and its deadline allowed for its own transit. A node cannot tell a long transit from a suspension of that length.
+- **Fix:** The Java client adds the round trip to the key's farthest replica before the first attempt, and gives a repetition no allowance.
+- **Test:** `AttemptDeadlineTest.repetitionShortensNoTimeToLiveAfterASuspensionOfAnyLength`.
+- **Cost:** A time to live is longer by that round trip, as the topology states it. If a repetition takes longer, the put is indeterminate.
+- **Unchanged:** A Redis port keeps the allowance, since `PTTL` must not exceed what was set. Its time is that of its node.
