@@ -1,17 +1,20 @@
-# Transactions without a receipt fail as indeterminate in a rolling restart
+# Transactions without a receipt failed as indeterminate in a rolling restart
 
-**Open.** Found by an independent tester (a model). No fix has been tried. The test is `testing/known-bugs/run rolling_restart_fails_transactions`, which is expected to fail.
+Found by an independent tester (a model).
 
-**Kind** refusal. The application cannot tell whether the counter changed.
+**How it showed** During `rolling-restart` of three sites, 9 of 3,456 calls of `addToCounter` failed with `the client left site s1 (the write may still appear)`. A second run also had closed and reset connections.
 
-**Trigger:** `rolling-restart` of three sites with one node each, while Java clients call `addToCounter`.
+**Causes**
 
-**Expected:** no failure, as for puts (0 of 2,771 failed in the same restart).
-**Got:** `UNREACHABLE: node s1/0: the client left site s1 (the write may still appear)`, for calls in flight at the stopping leader: 9 of 3,456 in the first run. The second also had `the node closed the connection` and resets.
+1. A client that rebinds closed its connections to the site that it left, although the stopping node was finishing its decisions.
+2. The node closed its connections 500 ms after its last request in progress could have begun, while clients still sent it transactions by a live set of up to 1.75 s ago.
+3. The stopping leader forwarded new requests, whose election could end its leadership before its own decisions had committed. This one was found by reading.
 
-**Runs:** 2 of 2.
-**Control** (the same restart, with receipts): 0 of 1.
+**Fix** A rebind keeps each connection that has an attempt which cannot be repeated. A node that has handled transactions stays for 3 s, and for 1 s after the last one (`DrainTimer`).
+It refuses new transactions until its own have ended, and forwards them afterwards. The Redis port uses the same client engine.
 
-**Cause** (from the message and the code): when the client rebinds, `SiteSelector.abandonAttempts` (line 169) closes every connection with attempts to the site that it leaves, although the node is responsive and is finishing its decisions. Other operations are sent again, but a transaction without a receipt cannot be. The node also closes connections on which requests are unanswered or arriving; that was not traced.
+A message that tells each client which requests have not run would need no timer. It was not built, because it changes the wire format and does not help clients of release 0.4.0.
 
-**Fix to try:** keep a link that is not silent while it has an attempt that is not idempotent. Let a stopping node refuse requests until its clients have left. Check the Redis port too, whose commands have no receipts. Then add transactions to the test of the rolling restart.
+**Tests** `TransactionFailoverTest`, `DrainTimerTest`, `TransactionServiceTest.causesNoElectionWhileItFinishesItsDecisions`, and transactions in `RollingRestartTest.failsNoRequest`.
+
+**Cost** The graceful stop of such a node takes at least 3 s instead of 0.5 s. Clients of release 0.4.0 keep the first cause.

@@ -165,11 +165,15 @@ final class SiteSelector {
         }
     }
 
-    /** Closes the connections on which attempts wait in vain, so that those are sent again at once. Others stay open. */
+    /**
+     * Closes the connections on which attempts wait in vain, so that those are sent again at once. One with an attempt that cannot be
+     * repeated stays open, since only its reply can tell the outcome.
+     */
     private void abandonAttempts(Site failedSite) {
         dispatcher.links.removeLinks(
                 link -> link.hasAttempts()
-                        && (link.isSilent() || !link.isReady() || link.node.siteId() == failedSite.id()),
+                        && (link.isSilent() || !link.isReady() || link.node.siteId() == failedSite.id())
+                        && dispatcher.listAttempts(link).stream().allMatch(attempt -> attempt.operation.isIdempotent()),
                 new Failure(ErrorCode.UNREACHABLE, "the client left site " + failedSite.name()));
     }
 

@@ -15,7 +15,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 
 /**
- * Runs a transaction for a session. It is never hedged. An attempt that may have run is repeated only if the transaction
+ * Runs a transaction for a session. An attempt that may have run is repeated, or hedged, only if the transaction
  * has a receipt or changes nothing. From feature level 6, each attempt that writes has a deadline, and a failure is reported only once
  * no attempt can start to run any more.
  */
@@ -34,8 +34,11 @@ final class TransactionOperation extends Operation {
     private boolean mayHaveRun;
     private AttemptBounds bounds = AttemptBounds.NONE;
 
-    /** The monotonic time of the latest attempt's deadline. */
+    /** The latest deadline of any attempt so far, in monotonic time. Attempts can overlap, and end in any order. */
     private long attemptEndMicros = Long.MIN_VALUE;
+
+    /** As {@link #attemptEndMicros}, in cluster time. */
+    private long attemptDeadlineMicros;
 
     /** As {@link #attemptEndMicros}, for the attempts that have failed and may still run. */
     private long failedAttemptEndMicros = Long.MIN_VALUE;
@@ -71,9 +74,10 @@ final class TransactionOperation extends Operation {
         return session.getContext().getEpoch();
     }
 
+    /** The slower attempt can arrive after the call has returned and its receipt is gone. Only the call's start then stops it. */
     @Override
     boolean allowsHedging() {
-        return false;
+        return transaction.isReadOnly() || bounds.callStartMicros() != 0;
     }
 
     @Override
@@ -124,18 +128,23 @@ final class TransactionOperation extends Operation {
         }
         long nowMicros = attempt.sentMicros;
         long timeMicros = Math.max(dispatcher.view.getClusterTime(nowMicros), session.getMaxTimestamp());
-        attemptEndMicros =
+        long endMicros =
                 Math.min(deadlineMicros, nowMicros + Math.max(MIN_ATTEMPT_LIFETIME_MICROS, 2 * attempt.expectedMicros));
-        long callStartMicros = mayHaveRun ? bounds.callStartMicros() : timeMicros;
+        long callStartMicros = mayHaveRun || hasAttemptInFlight() ? bounds.callStartMicros() : timeMicros;
         bounds = new AttemptBounds(
                 session.getVersionFloor(),
-                timeMicros + attemptEndMicros - nowMicros,
+                timeMicros + endMicros - nowMicros,
                 transaction.receipt() == null ? 0 : callStartMicros);
+        attemptEndMicros = Math.max(attemptEndMicros, endMicros);
+        attemptDeadlineMicros = Math.max(attemptDeadlineMicros, bounds.deadlineMicros());
     }
 
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
-        context = session.getContext();
+        if (!hasAttemptInFlight()) {
+            // A reply replaces the dots of this context, so all attempts in flight must have the same one.
+            context = session.getContext();
+        }
         dispatcher.recordValueSize(key.getLocator(), byteCount);
         return new Request.Transact(id, transaction, context, session.getStartMicros(), bounds);
     }
@@ -144,8 +153,8 @@ final class TransactionOperation extends Operation {
     void recordAttemptFailure(ErrorCode code, boolean attemptMayHaveRun) {
         if (attemptMayHaveRun) {
             mayHaveRun = true;
-            failedAttemptEndMicros = Math.max(failedAttemptEndMicros, attemptEndMicros);
-            failedAttemptDeadlineMicros = Math.max(failedAttemptDeadlineMicros, bounds.deadlineMicros());
+            failedAttemptEndMicros = attemptEndMicros;
+            failedAttemptDeadlineMicros = attemptDeadlineMicros;
         } else if (code == ErrorCode.WRITE_CONFLICT && mayHaveRun) {
             // The receipt of an earlier attempt may be gone, and no later attempt could tell.
             stopRetries();
@@ -169,8 +178,7 @@ final class TransactionOperation extends Operation {
     void reportFailure(ErrorCode code, String message) {
         boolean isIndeterminate = (mayHaveRun || hasAttemptInFlight()) && !transaction.isReadOnly();
         if (isIndeterminate) {
-            session.raiseVersionFloor(
-                    Math.max(failedAttemptDeadlineMicros, hasAttemptInFlight() ? bounds.deadlineMicros() : 0));
+            session.raiseVersionFloor(hasAttemptInFlight() ? attemptDeadlineMicros : failedAttemptDeadlineMicros);
         }
         callback.handleFailure(new Failure(code, message, null, isIndeterminate));
     }

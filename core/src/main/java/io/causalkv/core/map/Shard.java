@@ -1,6 +1,7 @@
 package io.causalkv.core.map;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,19 @@ public record Shard(int id, int parentId, int rangeEpoch, List<Member> members) 
 
     public Shard {
         members = List.copyOf(members);
+    }
+
+    /** Returns the votes that a transaction needs: all members but one, counting joining and dead ones, and at least a majority. */
+    public int countRequiredVotes() {
+        return Math.max(members.size() - 1, members.size() / 2 + 1);
+    }
+
+    /** Returns whether the members whose ids {@code isVoter} selects can decide a transaction. */
+    public boolean hasTransactionQuorum(IntPredicate isVoter) {
+        return members.stream()
+                        .filter(member -> member.isParticipant() && isVoter.test(member.nodeId()))
+                        .count()
+                >= countRequiredVotes();
     }
 
     public @Nullable Member findMember(int nodeId) {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param load its lag is the highest among serving nodes
  * @param problemNodes the first of the {@code problemNodeCount} nodes that are not serving or are catching up
  * @param problemShards the first of the {@code problemShardCount} shards that are not readable, the lost ones first
+ * @param shardsWithoutQuorum the first of the {@code shardWithoutQuorumCount} shards that are writable but refuse transactions. Both
+ *     are null from release 0.4.0
  * @param silentNodes the nodes that have been silent for longest, with what their replacement waits for
  * @param activity null from a release without it
  */
@@ -41,6 +43,8 @@ public record ClusterStatus(
         List<ProblemNode> problemNodes,
         int problemShardCount,
         List<ProblemShard> problemShards,
+        @Nullable Integer shardWithoutQuorumCount,
+        @Nullable List<ShardWithoutQuorum> shardsWithoutQuorum,
         List<SilentNode> silentNodes,
         @Nullable ClusterActivity activity) {
     public static final String COMMAND = "cluster-status";
@@ -67,6 +71,8 @@ public record ClusterStatus(
                 problemNodes,
                 problemShardCount,
                 problemShards,
+                shardWithoutQuorumCount,
+                shardsWithoutQuorum,
                 silentNodes,
                 activity == null ? null : activity.selectFor(principal, includesAllNodes));
     }
@@ -90,6 +96,9 @@ public record ClusterStatus(
      * @param lost whether it waits for missing volumes, a restore or the acceptance of its loss
      */
     public record ProblemShard(int id, boolean lost, List<String> replicas) {}
+
+    /** A shard that is writable, but refuses transactions until {@code awaitedNodes} serve again or are replaced. */
+    public record ShardWithoutQuorum(int id, List<String> awaitedNodes) {}
 
     /** A named failure group. */
     public record GroupStatus(String name, Health health, List<String> sites) {}

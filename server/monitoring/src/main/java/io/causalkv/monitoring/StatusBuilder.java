@@ -9,6 +9,7 @@ import io.causalkv.monitoring.ClusterStatus.GroupStatus;
 import io.causalkv.monitoring.ClusterStatus.Health;
 import io.causalkv.monitoring.ClusterStatus.ProblemNode;
 import io.causalkv.monitoring.ClusterStatus.ProblemShard;
+import io.causalkv.monitoring.ClusterStatus.ShardWithoutQuorum;
 import io.causalkv.monitoring.ClusterStatus.SiteStatus;
 import io.causalkv.monitoring.NodeSummary.Control;
 import io.causalkv.monitoring.NodeSummary.Load;
@@ -35,10 +36,12 @@ final class StatusBuilder {
     private static final int MAX_PROBLEM_NODES = 24;
     private static final int MAX_SLOW_NODE_NAMES = 5;
     private static final int MAX_PROBLEM_SHARDS = 48;
+    private static final int MAX_SHARDS_WITHOUT_QUORUM = 8;
 
     private final ClusterMap map;
     private final NodeDiagnostics observer;
     private final ShardAvailability shards;
+    private final List<ShardWithoutQuorum> shardsWithoutQuorum;
     private final ClusterActivity activity;
     private final Map<Integer, NodeSummary> summaries = new HashMap<>();
 
@@ -47,6 +50,7 @@ final class StatusBuilder {
         this.observer = observer;
         summaries.forEach(summary -> this.summaries.put(summary.nodeId(), summary));
         shards = new ShardAvailability(map, this::listShardConditions);
+        shardsWithoutQuorum = shards.listShardsWithoutQuorum();
         activity = ClusterActivity.combineSummaries(map, summaries);
     }
 
@@ -88,6 +92,8 @@ final class StatusBuilder {
                 problemNodes.stream().limit(MAX_PROBLEM_NODES).toList(),
                 problemShards.size(),
                 problemShards.stream().limit(MAX_PROBLEM_SHARDS).toList(),
+                shardsWithoutQuorum.size(),
+                shardsWithoutQuorum.stream().limit(MAX_SHARDS_WITHOUT_QUORUM).toList(),
                 listSilentNodes(),
                 activity);
     }
@@ -113,6 +119,9 @@ final class StatusBuilder {
         }
         if (!describeSessionProblems().isEmpty()) {
             return "Some sites refuse Redis commands without a token";
+        }
+        if (!shardsWithoutQuorum.isEmpty()) {
+            return "All keys are readable and writable, but some refuse transactions";
         }
         if (computeHealth(map.getNodes()) != Health.UP) {
             return "All keys are readable and writable, with reduced redundancy";
@@ -151,7 +160,8 @@ final class StatusBuilder {
         }
         SilentNode.describeNodes(listSilentNodes())
                 .forEach(sentence -> text.append(' ').append(sentence));
-        text.append(describeSlowNodes())
+        text.append(describeShardsWithoutQuorum())
+                .append(describeSlowNodes())
                 .append(describeSessionProblems())
                 .append(describeControlProblem())
                 .append(describeUnconfirmedNodes());
@@ -159,6 +169,20 @@ final class StatusBuilder {
             text.append(" This node is not serving, so it may see less than others do.");
         }
         return text.toString();
+    }
+
+    /** Returns the empty string if every writable shard takes transactions. */
+    private String describeShardsWithoutQuorum() {
+        int omittedCount = shardsWithoutQuorum.size() - MAX_SHARDS_WITHOUT_QUORUM;
+        return shardsWithoutQuorum.isEmpty()
+                ? ""
+                : shardsWithoutQuorum.stream()
+                        .limit(MAX_SHARDS_WITHOUT_QUORUM)
+                        .map(shard -> shard.id() + " (waits for " + String.join(", ", shard.awaitedNodes()) + ")")
+                        .collect(Collectors.joining(
+                                ", ",
+                                " Writable shards that refuse transactions: ",
+                                omittedCount > 0 ? " and " + omittedCount + " more." : "."));
     }
 
     /** Returns the empty string if no node is slow. */
@@ -317,6 +341,7 @@ final class StatusBuilder {
             return Health.DOWN;
         }
         return availability.writable() == 1
+                        && shardsWithoutQuorum.isEmpty()
                         && describeSessionProblems().isEmpty()
                         && describeSlowNodes().isEmpty()
                         && describeControlProblem().isEmpty()

@@ -6,6 +6,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LeaseGrantorTerm;
+import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.monitoring.ClusterStatus.GroupStatus;
 import io.causalkv.monitoring.ClusterStatus.Health;
@@ -18,6 +19,9 @@ import io.causalkv.server.admin.Json;
 import io.causalkv.topology.AddressAllocator;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.Placement;
+import io.causalkv.topology.placement.PlacementReport;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -93,6 +97,47 @@ class StatusBuilderTest {
         assertThat(status.health()).isEqualTo(Health.DEGRADED);
         assertThat(status.availability().readable()).isEqualTo(1);
         assertThat(status.availability().writable()).isStrictlyBetween(0.0, 1.0);
+    }
+
+    @Test
+    void namesTheNodeForWhichTheTransactionsOfAWritableShardWait() {
+        List<Member> members = MAP.getShards().getFirst().members();
+        int downId = members.get(0).nodeId();
+        int rebootedId = members.get(1).nodeId();
+        List<Node> others =
+                MAP.getNodes().stream().filter(node -> node.id() != downId).toList();
+        List<NodeSummary> summaries = new ArrayList<>(summarizeNodes(MAP, others));
+        assertThat(new StatusBuilder(MAP, createObserver(true, others), summaries)
+                        .createStatus()
+                        .shardsWithoutQuorum())
+                .isEmpty();
+        summaries.replaceAll(summary -> new NodeSummary(
+                summary.nodeId(),
+                summary.state(),
+                summary.load(),
+                null,
+                summary.shards().stream()
+                        .map(shard -> shard.shardId() == 0
+                                ? new ShardCondition(0, true, true, false, summary.nodeId() != rebootedId)
+                                : shard)
+                        .toList(),
+                null));
+
+        ClusterStatus status = new StatusBuilder(MAP, createObserver(true, others), summaries).createStatus();
+
+        String downName = PlacementReport.formatNode(MAP, downId);
+        assertThat(status.shardsWithoutQuorum())
+                .containsExactly(new ClusterStatus.ShardWithoutQuorum(0, List.of(downName)));
+        assertThat(status.headline()).contains("some refuse transactions");
+        assertThat(status.explanation()).contains("0 (waits for " + downName + ")");
+    }
+
+    @Test
+    void readsTheShardConditionsOfRelease040() {
+        byte[] json =
+                "{\"shard_id\":3,\"readable\":true,\"writable\":true,\"lost\":false}".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(Json.decode(json, ShardCondition.class)).isEqualTo(new ShardCondition(3, true, true, false, null));
     }
 
     @Test

@@ -69,7 +69,7 @@ public final class NodeInspector {
     /** Returns whether this node may vote on the transactions of {@code key}. */
     public boolean isVoter(Key key) {
         Replica replica = node.state().findReplicaByLocator(key.getLocator());
-        return replica != null && replica.isInitialized() && !ConsensusService.awaitsRegisterCopy(node, replica);
+        return replica != null && isVoter(replica);
     }
 
     public List<ShardCondition> listShardConditions() {
@@ -85,7 +85,8 @@ public final class NodeInspector {
                                     && replica.hasAllRows()
                                     && requests.getReadAdmission().canServeShard(replica),
                             requests.getWriteService().canCoordinateWrites(replica),
-                            lost);
+                            lost,
+                            isVoter(replica));
                 })
                 .toList();
     }
@@ -132,6 +133,10 @@ public final class NodeInspector {
     /** Returns whether this node was removed as dead, and the rows that it kept may lack a write that it acknowledged. */
     public boolean mayLackRetainedRows() {
         return node.state().mayLackRetainedRows();
+    }
+
+    private boolean isVoter(Replica replica) {
+        return replica.isInitialized() && !ConsensusService.awaitsRegisterCopy(node, replica);
     }
 
     private NodeDiagnostics.ReplicaDiagnostics describeReplica(Replica replica) {

@@ -29,7 +29,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Restarts nodes step by step. A step begins only if it makes no key unreadable or unwritable. */
+/** Restarts nodes step by step. A step begins only if it makes no key unreadable or unwritable, and stops no transactions. */
 public final class RollingRestart {
     /** Covers the delay until all sites have lifted a restarted node's cap, and until clients have reconnected. */
     private static final Duration STABLE_TIME = Duration.ofSeconds(3);

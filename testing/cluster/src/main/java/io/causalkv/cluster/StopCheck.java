@@ -4,6 +4,8 @@ import static io.causalkv.topology.placement.PlacementReport.formatNode;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.protocol.node.RelayCandidates;
@@ -49,6 +51,19 @@ record StopCheck(ClusterMap map, Map<Integer, NodeStatus> statuses) {
                     return "the link from %s to %s has failed, and no other node is known to reach both"
                             .formatted(formatNode(map, sourceId), formatNode(map, route.getKey()));
                 }
+            }
+        }
+        for (Shard shard : map.getShards()) {
+            if (FeatureLevels.hasLevel5(map)
+                    && shard.members().stream().anyMatch(member -> stoppedIds.contains(member.nodeId()))
+                    && shard.hasTransactionQuorum(servingIds::contains)
+                    && !shard.hasTransactionQuorum(id -> remainingIds.contains(id)
+                            && !Objects.requireNonNull(statuses.get(id)).mayWithholdVote(shard.id()))) {
+                return "the transactions of shard %s need %s of its %s replicas"
+                        .formatted(
+                                shard.id(),
+                                shard.countRequiredVotes(),
+                                shard.members().size());
             }
         }
         return null;

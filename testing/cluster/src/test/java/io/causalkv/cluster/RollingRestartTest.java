@@ -100,7 +100,7 @@ class RollingRestartTest {
         return statuses;
     }
 
-    /** Writes and reads back with the client's default timeout, and throws at the first failure. */
+    /** Writes, reads back and runs a transaction without a receipt with the client's default timeout, and throws at the first failure. */
     private int runSession(String site) throws IOException {
         try (CausalKvClient client = CausalKvClient.createBuilder()
                 .setSeeds(cluster.getSeedAddresses().toArray(String[]::new))
@@ -112,6 +112,8 @@ class RollingRestartTest {
                 Key key = Key.of("test", site + roundCount % 100);
                 session.putText(key, "round " + roundCount);
                 assertThat(session.getText(key)).hasValue("round " + roundCount);
+                assertThat(session.addToCounter(Key.of("test", "counter-" + site), 1))
+                        .isEqualTo(roundCount + 1);
             }
             return roundCount;
         }

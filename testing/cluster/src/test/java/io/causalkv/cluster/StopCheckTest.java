@@ -70,6 +70,28 @@ class StopCheckTest {
                 .contains("the Redis session of site b");
     }
 
+    @Test
+    void keepsThreeOfFourReplicasForTransactions() {
+        ClusterMap map = createMap("a: , b: , c: , d: ", "replicas: 4");
+
+        assertThat(createCheck(map, 4, Map.of()).findProblem(NodeSet.of(0))).isNull();
+        assertThat(createCheck(map, 3, Map.of()).findProblem(NodeSet.of(0))).contains("need 3 of its 4 replicas");
+        ClusterMap level4Map = map.withProperties(map.getProperties().withFeatureLevel(4));
+        assertThat(createCheck(level4Map, 3, Map.of()).findProblem(NodeSet.of(0)))
+                .isNull();
+    }
+
+    @Test
+    void waitsUntilARebootedReplicaVotesAgain() {
+        ClusterMap map = createMap("a: , b: , c: ", "replicas: 3");
+        var statuses = new HashMap<>(createCheck(map, 3, Map.of()).statuses());
+        Object diagnostics =
+                Map.of("replicas", List.of(Map.of("status", Map.of("shard_id", 0), "awaits_checkpoint", true)));
+        statuses.put(0, new NodeStatus(0, "", 0, 0, 0, true, 0, 0, Map.of(), Json.toTree(diagnostics)));
+
+        assertThat(new StopCheck(map, statuses).findProblem(NodeSet.of(1))).contains("the transactions of shard 0");
+    }
+
     private static ClusterMap createMap(String sites, String policy) {
         return createMap(sites, policy, 1);
     }

@@ -33,6 +33,15 @@ public record NodeStatus(
                 .anyMatch(replica -> replica.path("status").path("shard_id").asInt() == shardId);
     }
 
+    /** Returns whether the replica may not vote on transactions yet, as after a reboot until it has copied the shard's register. */
+    public boolean mayWithholdVote(int shardId) {
+        return diagnostics
+                .path("replicas")
+                .valueStream()
+                .anyMatch(replica -> replica.path("status").path("shard_id").asInt() == shardId
+                        && replica.path("awaits_checkpoint").asBoolean(false));
+    }
+
     /** Returns the number of rows that the current copy of the shard has received. */
     public long getTransferredRowCount(int shardId) {
         return diagnostics

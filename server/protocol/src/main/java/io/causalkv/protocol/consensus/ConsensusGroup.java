@@ -43,8 +43,7 @@ record ConsensusGroup(LocalNode node, PeerMonitor peers, Replica replica, List<I
 
     /** C1: all members but one, counting joining and dead ones, so that a quorum has one of the two copies of every write. */
     int getQuorumSize() {
-        int memberCount = replica.getShard().members().size();
-        return Math.max(memberCount - 1, memberCount / 2 + 1);
+        return replica.getShard().countRequiredVotes();
     }
 
     VoterSet getVoters() {

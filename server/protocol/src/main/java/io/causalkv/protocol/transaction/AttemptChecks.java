@@ -26,7 +26,8 @@ final class AttemptChecks {
 
     /**
      * Refuses an attempt that has found no live receipt in {@code statesByKey}, if another attempt of the same call may have stored
-     * one. Its revision would be above the call's start, and so would be the write time of whatever has replaced it.
+     * one. Its revision would be above the call's start, and so would be the write time of whatever has replaced it. It also
+     * refuses if the receipt of an earlier call has expired since that start, because another attempt may have replayed it.
      */
     static @Nullable Refusal checkMissingReceipt(
             Request.Transact request, Replica replica, Map<Key, Versioned> statesByKey) {
@@ -38,6 +39,9 @@ final class AttemptChecks {
         Versioned state = statesByKey.get(receipt.key());
         return startMicros <= replica.getPurgeHorizon()
                         || (state != null && state.version().getWriteTime() > startMicros)
+                        || (state != null
+                                && state.expiry() > startMicros
+                                && state.expiry() <= request.bounds().deadlineMicros())
                 ? Refusal.of(
                         ErrorCode.WRITE_CONFLICT,
                         "the receipt " + receipt.key() + " may have been stored and removed since the call began")

@@ -21,6 +21,7 @@ public final class TransactionRouter {
     /** Members can disagree on the leader. The one that gets a request after this many forwards tries to lead. */
     private static final int MAX_HOP_COUNT = 2;
 
+    private final TransactionService transactions;
     private final TransactionEnvironment environment;
     private final LocalNode node;
     private final TransactionForwarder forwarder;
@@ -29,6 +30,7 @@ public final class TransactionRouter {
     /** {@code localService} checks the context of a request as its client sent it, and passes it to {@code transactions}. */
     public TransactionRouter(
             TransactionService transactions, PeerMonitor peers, BiConsumer<Request, Consumer<Reply>> localService) {
+        this.transactions = transactions;
         environment = transactions.getEnvironment();
         node = environment.node();
         forwarder = new TransactionForwarder(environment, peers);
@@ -74,11 +76,17 @@ public final class TransactionRouter {
         if (leaderId == ConsensusService.NO_LEADER
                 || leaderId == node.id()
                 || leaderId == senderId
-                || hopCount >= MAX_HOP_COUNT) {
+                || hopCount >= MAX_HOP_COUNT
+                || isFinishingTransactions()) {
             localService.accept(request, onReply);
         } else {
             forwarder.forwardRequest(leaderId, request, hopCount + 1, onReply);
         }
+    }
+
+    /** A stopping leader refuses requests meanwhile. Forwarding one would start an election, which leaves its own indeterminate. */
+    private boolean isFinishingTransactions() {
+        return environment.writes().isShuttingDown() && transactions.getRequestCount() > 0;
     }
 
     private @Nullable Refusal checkRequest(Request.Transact request) {

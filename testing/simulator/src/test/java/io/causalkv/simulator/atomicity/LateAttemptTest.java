@@ -59,6 +59,20 @@ class LateAttemptTest {
     }
 
     @Test
+    void refusesAHedgeAfterTheReceiptThatItsCallReplayedHasExpired() {
+        Transaction transaction = INCREMENT.withReceipt(new Receipt(RECEIPT_KEY, new Expiration(2 * SECOND, true)));
+        cluster.runTransaction(0, transaction);
+        cluster.runFor(SECOND);
+        Request.Transact request = createRequest(transaction, new AttemptBounds(0, getTime() + 3 * SECOND, getTime()));
+        assertThat(toOutcome(cluster.sendRequest(0, request)).isReplayed()).isTrue();
+        cluster.runFor(2 * SECOND);
+
+        assertRefusal(cluster.sendRequest(0, request), ErrorCode.WRITE_CONFLICT);
+
+        assertThat(cluster.getLatest(0, KEY)).isEqualTo("1");
+    }
+
+    @Test
     void refusesAnAttemptWhoseReceiptWasDeleted() {
         Request.Transact request = createRequest(
                 INCREMENT.withReceipt(new Receipt(RECEIPT_KEY, Expiration.NEVER)), new AttemptBounds(0, 0, getTime()));

@@ -157,6 +157,19 @@ class TransactionServiceTest {
     }
 
     @Test
+    void causesNoElectionWhileItFinishesItsDecisions() {
+        CompletableFuture<Reply> first = cluster.startTransaction(0, INCREMENT);
+        cluster.runFor(10 * MILLISECOND);
+        cluster.nodes.getNode(0).runAction(ProtocolNode::beginShutdown);
+
+        assertRefusal(cluster.sendTransaction(0, INCREMENT), ErrorCode.RECOVERING);
+
+        assertThat(toOutcome(cluster.awaitReply(first)).isApplied()).isTrue();
+        assertThat(cluster.runTransaction(0, INCREMENT).getLastResult().number())
+                .isEqualTo(2);
+    }
+
+    @Test
     void limitsTheDotsThatACounterInheritsFromItsSessions() {
         List<Key> carts = ScriptedCluster.getKeys(1);
         List<CompletableFuture<Reply>> writes = IntStream.range(0, 300)

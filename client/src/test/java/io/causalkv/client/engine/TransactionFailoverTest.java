@@ -1,0 +1,102 @@
+package io.causalkv.client.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Expiration;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.Receipt;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.core.wire.AttemptBounds;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Transactions whose leader, node 0, stops or fails. */
+class TransactionFailoverTest extends EngineFixture {
+    private static final Transaction INCREMENT = Transaction.of(new Step.Add(KEY, 1));
+    private static final Transaction WITH_RECEIPT =
+            INCREMENT.withReceipt(new Receipt(KEY.withSortKey(VALUE), Expiration.NEVER));
+    private static final TransactionOutcome APPLIED =
+            new TransactionOutcome(true, TransactionOutcome.NO_FALSE_CONDITION, List.of(), false);
+
+    @BeforeEach
+    void answerTransactions() {
+        cluster.nodes.forEach(node -> node.interceptor = request -> request instanceof Request.Transact
+                ? new Reply.Transacted(request.id(), Context.EMPTY, APPLIED)
+                : null);
+    }
+
+    @Test
+    void awaitsTheReplyOfAStoppingNodeAfterLeavingItsSite() {
+        cluster.nodes.get(0).available = false;
+        cluster.runFor(10_000);
+        cluster.nodes.get(0).extraDelayMicros = 700_000;
+
+        assertThat(runTransaction(INCREMENT).getResult()).isEqualTo(APPLIED);
+
+        assertThat(getBoundSite()).isEqualTo("s1");
+        assertThat(cluster.listReceivers(Request.Transact.class)).containsExactly(0);
+    }
+
+    @Test
+    void hedgesACallWithAReceiptUnderTheStartOfItsFirstAttempt() {
+        restartEngine(CONFIG.withRebindEnabled(false));
+        cluster.nodes.get(0).extraDelayMicros = 10_000_000;
+
+        Outcome<TransactionOutcome> outcome = runTransaction(WITH_RECEIPT);
+
+        assertThat(outcome.getResult()).isEqualTo(APPLIED);
+        assertThat(outcome.latencyMicros).isLessThan(1_000_000);
+        long startMicros = listBounds().get(0).callStartMicros();
+        assertThat(listBounds()).extracting(AttemptBounds::callStartMicros).containsExactly(startMicros, startMicros);
+    }
+
+    @Test
+    void reportsAFailureOnlyAfterTheDeadlinesOfOverlappingAttempts() {
+        restartEngine(CONFIG.withRebindEnabled(false).withTimeoutMicros(10_000_000));
+        cluster.nodes.get(0).extraDelayMicros = 10_000_000;
+        cluster.refuseRequests(1, ErrorCode.WRITE_ABORTED);
+        cluster.refuseRequests(2, ErrorCode.BATCH_TOO_LARGE);
+
+        assertThat(runTransaction(WITH_RECEIPT).getFailure().isIndeterminate()).isTrue();
+
+        assertThat(listBounds().subList(0, 2))
+                .extracting(AttemptBounds::deadlineMicros)
+                .allMatch(deadline -> deadline <= cluster.getClusterTime() && deadline <= session.getVersionFloor());
+    }
+
+    @Test
+    void hedgesNoCallWithoutAReceipt() {
+        cluster.nodes.get(0).extraDelayMicros = 10_000_000;
+
+        assertThat(runTransaction(INCREMENT).getFailure().isIndeterminate()).isTrue();
+
+        assertThat(cluster.listReceivers(Request.Transact.class)).containsExactly(0);
+    }
+
+    @Test
+    void hedgesNoWriteBelowFeatureLevel6() {
+        cluster.map = cluster.map.withProperties(cluster.map.getProperties().withFeatureLevel(5));
+        restartEngine(CONFIG.withRebindEnabled(false));
+        cluster.nodes.get(0).extraDelayMicros = 1_500_000;
+
+        runTransaction(WITH_RECEIPT).getResult();
+
+        assertThat(cluster.listReceivers(Request.Transact.class)).containsExactly(0);
+    }
+
+    private Outcome<TransactionOutcome> runTransaction(Transaction transaction) {
+        return cluster.runOperation(callback -> engine.runTransaction(session, transaction, callback));
+    }
+
+    private List<AttemptBounds> listBounds() {
+        return cluster.listRequests(Request.Transact.class).stream()
+                .map(Request.Transact::bounds)
+                .toList();
+    }
+}
