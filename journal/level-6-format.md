@@ -38,6 +38,7 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | promised ballot | the tag 20 of a replica's status | an idle leader learns that it was deposed |
 | retained skipped ranges | the last byte 4 of a range, its range epoch, and the flags 1 (without limits) and 2 (hull). An envelope of rows can have a base version | [no range is forgotten](bugs/evicted_skipped_range_reads_stale.md) |
 | table files | RocksDB's format 6, and the empty file `store/level-6` | checksums cover the footer, the file and the offset |
+| voters' observations | the admin commands `control.silence-starts` and `control.check-voters`, with JSON results | [a restarted voter keeps the start of a silence](bugs/voter_restarts_block_replacement.md); [a wiped node waits for the Raft group](bugs/sequential_wipes_lose_control_plane.md) |
 | saved map | `cluster-ID-node-N-map` in the state directory: the map and its CRC-32C | the topology survives the loss of all volumes |
 
 ## Options

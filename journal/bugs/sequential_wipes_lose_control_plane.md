@@ -1,16 +1,15 @@
-# Replacing the disks of two voters, one after the other as the manual allows, loses the control plane
+# Replacing the disks of two voters in turn lost the control plane
 
-**Open.** Found by an independent tester (a model). No fix has been tried. The test is `testing/known-bugs/run sequential_wipes_lose_control_plane`, which is expected to fail.
+Found by an independent tester (a model).
 
-**Kind** refusal.
+**How it showed** One of three voters restarted with an empty directory, and a second did once `/ready` was 200 everywhere. Every change then failed until `reset-control --force`.
 
-**Trigger** Three voters. One restarts with an empty directory. Once `/ready` is 200 at all nodes, a second does, as in a rolling replacement of machines or pods with local disks. docs/operations.md only says "never wipe a second replica of a shard before the first is `serving` again".
+**Cause** An idle leader looks for voters without state every 10 s, a small node rebuilds in 3 s, and readiness ignored the Raft group.
 
-**Expected** The control plane works afterwards.
-**Got** All data is served, but every change fails with "the control plane has had no leader for 30 s". That includes automatic replacement, by reading. It needs `reset-control --force`.
+**Fix** A wiped node cannot know that it was a voter, so at feature level 6 every node that starts without a map in its log asks the leader (`RejoinMonitor`). The request starts a round at once.
+`/ready` and `rolling-restart` wait until the group is complete, and the node either is no voter or has committed the current configuration. `/ready/redis` and `status` still show it as serving, which it is.
 
-**Runs** 2 of 2. **Control** (25 s between the wipes) 0 of 1.
+**Test** `VoterRepairTest.survivesTheWipeOfEachVoterOnceThePreviousOneIsReady`.
 
-**Cause** The leader looks for voters without state only in `Coordinator.runRound`, which sleeps for `IDLE_ROUND_INTERVAL` (10 s) when no change runs. A small node rebuilds in 3 s, and readiness ignores the Raft group. The first voter has thus not rejoined when the second loses its log. `status --check` did exit with status 1 at that moment in one run, but neither the manual nor the probes use it.
-
-**Fix to try** Start a round as soon as a voter is silent or restarts. Keep a node that was a voter unready until it has rejoined or been replaced.
+**Cost** Such a node, also a new one, is ready up to 60 s later, or 15 s if no leader answers. After that it is ready regardless, so that a lost control plane does not take data nodes out of service.
+It asks only the four lowest ids of each site. A leader with a higher id counts as none, and repairs the group in its next periodic round.

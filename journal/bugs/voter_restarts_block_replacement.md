@@ -1,16 +1,20 @@
-# Restarting the voters one by one stops the automatic replacement of a dead node (documented reason)
+# Restarting the voters one by one stopped the automatic replacement of a dead node
 
-**Open.** Found by an independent tester (a model). No fix has been tried. The test is `testing/known-bugs/run voter_restarts_block_replacement`, which is expected to fail.
+Found by an independent tester (a model).
 
-**Kind** other.
+**How it showed** A node died, two of its peers rebooted, and the three voters then restarted in turn. The node stayed `unverified_restart` until an operator acted.
 
-**Trigger** A node dies. 20 s later two of its peers reboot. The processes of the three voters then restart one at a time, as in a rolling upgrade.
+**Cause** A replacement beside a rebooted peer needs a silence that began before the reboot, and its start was only in each voter's memory.
 
-**Expected** The node is replaced after the timeout, as it is without those restarts.
-**Got** `unverified_restart`, which lasts until an operator acts. docs/topology-changes.md lists this reason.
+**Fix** At feature level 6 a voter with silent nodes asks the other voters for their starts, and polls within a second of its own start. It adopts a start only if
 
-**Runs** 2 of 2. **Control** (no voter restarts) 0 of 1.
+- the node is silent in its own poll;
+- the other voter's last poll is at most 30 s before its own first one, as between two polls of one voter;
+- it has had no answer from the node since that start.
 
-**Cause** (reasoned) The start of a node's silence is only in each voter's memory (`SilenceTracker.java:39`), and `ReplacementPlanner.java:149` needs one from before the reboots.
+An answer or an interruption ends the adopted start too. It is kept in cluster time, so that conversions between voters cannot move it back.
+The control plane's state was not used: it does not exist before the first change, and a stored start would not show that someone has kept polling.
 
-**Fix to try** Store the start of the silence in the control plane's state, or let a restarted voter adopt it from the others.
+**Tests** `SilenceAdoptionTest`, `VoterRepairTest.keepsTheStartOfASilenceAcrossTheRestartOfAVoter`.
+
+**Cost** Up to four small requests for each poll while a node is silent. The timeout itself still restarts with a voter, and the start is still lost if all voters are down together.

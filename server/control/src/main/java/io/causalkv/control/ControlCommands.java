@@ -22,6 +22,12 @@ final class ControlCommands {
     /** Takes node ids. The leader returns once the map counts them as stopped. */
     static final String CONFIRM_STOPPED = "control.confirm-stopped";
 
+    /** From feature level 6. Any node returns its {@link io.causalkv.topology.change.SilenceTracker.Observation} as JSON. */
+    static final String SILENCE_STARTS = "control.silence-starts";
+
+    /** From feature level 6. The leader returns a {@link VoterStatus} as JSON, and looks for voters without state at once. */
+    static final String CHECK_VOTERS = "control.check-voters";
+
     static final byte[] NO_PAYLOAD = {};
 
     /**
@@ -31,6 +37,14 @@ final class ControlCommands {
      *     lost its disk therefore has no vote until it has received the log.
      */
     record Start(int generation, List<Integer> founderIds) {}
+
+    /**
+     * The leader's view of its group.
+     *
+     * @param complete whether the group lacks no voter, and no change of its voters is pending
+     * @param upToDateIds the voters that answer, and have committed the current configuration
+     */
+    record VoterStatus(boolean complete, List<Integer> voterIds, List<Integer> upToDateIds) {}
 
     private ControlCommands() {}
 }

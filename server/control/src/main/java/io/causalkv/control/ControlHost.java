@@ -98,9 +98,18 @@ final class ControlHost implements Closeable {
         if (state != null || map.getEpoch() > 0) {
             return state;
         }
-        boolean isFounder = Voters.selectVoters(map, List.of(), _ -> true).stream()
-                .anyMatch(founder -> founder.id() == node.getConfig().nodeId());
+        boolean isFounder = listFounderIds(map).contains(node.getConfig().nodeId());
         return isFounder ? new ControlState(0, map, ChangePlanner.recoverTarget(map)) : null;
+    }
+
+    /** Returns the voters that this node knows, or the founders if it is in no group. */
+    List<Integer> listVoterIds() {
+        RaftMember member = raft;
+        return member != null && member.isRunning() ? member.getVoterIds() : listFounderIds(node.getMap());
+    }
+
+    boolean hasRaftState() {
+        return generation != NodeReport.NO_GENERATION;
     }
 
     /** Only the leader counts missing voters: those that do not answer it, and those that the group lacks. */
@@ -227,7 +236,7 @@ final class ControlHost implements Closeable {
             } else if (leader == null && member != null && member.isLeader()) {
                 coordinator = new Coordinator(node, member, generation, settings);
                 nextRoundNanos = System.nanoTime();
-            } else if (leader != null && System.nanoTime() - nextRoundNanos >= 0) {
+            } else if (leader != null && (System.nanoTime() - nextRoundNanos >= 0 || leader.isRoundRequested())) {
                 nextRoundNanos = System.nanoTime() + leader.runRound().toNanos();
             }
         } catch (IOException | RuntimeException exception) {
@@ -292,6 +301,12 @@ final class ControlHost implements Closeable {
                     }
                 },
                 executor);
+    }
+
+    private static List<Integer> listFounderIds(ClusterMap map) {
+        return Voters.selectVoters(map, List.of(), _ -> true).stream()
+                .map(Node::id)
+                .toList();
     }
 
     private static int findNewestGeneration(Path directory) throws IOException {

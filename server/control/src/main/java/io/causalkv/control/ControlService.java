@@ -4,6 +4,7 @@ import io.causalkv.server.NodeContext;
 import io.causalkv.server.NodeService;
 import io.causalkv.server.admin.AuditLog;
 import io.causalkv.server.admin.Json;
+import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.topology.change.SilentNode;
 import java.io.Closeable;
 import java.io.IOException;
@@ -39,8 +40,19 @@ public final class ControlService implements NodeService {
                 _ -> CompletableFuture.supplyAsync(
                         () -> ControlCodec.STATUS.encode(host.getCoordinator().getStatus()),
                         Thread::startVirtualThread));
+        node.registerAdminCommand(
+                ControlCommands.CHECK_VOTERS,
+                _ -> CompletableFuture.supplyAsync(
+                        () -> Json.encode(host.getCoordinator().checkVoters()), Thread::startVirtualThread));
         node.registerMetrics(host::exportMetrics);
-        var monitor = new DeadNodeMonitor(node, host::findState);
+        var rejoin = new RejoinMonitor(node, host::hasRaftState);
+        node.registerReadinessCheck(() -> !rejoin.isRejoining());
+        node.registerMetrics(metrics -> metrics.put(NodeStatus.REJOINING_METRIC, rejoin.isRejoining() ? 1L : 0L));
+        var monitor = new DeadNodeMonitor(node, host::findState, host::listVoterIds);
+        node.registerAdminCommand(
+                ControlCommands.SILENCE_STARTS,
+                _ -> CompletableFuture.supplyAsync(
+                        () -> Json.encode(monitor.getObservation()), Thread::startVirtualThread));
         node.registerAdminCommand(
                 SilentNode.COMMAND,
                 _ -> CompletableFuture.supplyAsync(
@@ -48,7 +60,9 @@ public final class ControlService implements NodeService {
         node.registerMetrics(monitor::exportMetrics);
         host.resumeVoting();
         monitor.startMonitoring();
+        rejoin.startMonitoring();
         return () -> {
+            rejoin.close();
             monitor.close();
             host.close();
         };

@@ -1,5 +1,6 @@
 package io.causalkv.control;
 
+import io.causalkv.control.ControlCommands.VoterStatus;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.NodeSet;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * The leader's work during one Raft term: polls nodes, commits the next map, and keeps the voters among the target's
  * nodes. Every voter installs the maps that it applies, and the nodes spread them from there.
  *
- * <p>Only {@link #getStatus} is thread-safe.
+ * <p>Only {@link #getStatus} and {@link #checkVoters} are thread-safe.
  */
 final class Coordinator implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
@@ -51,6 +52,8 @@ final class Coordinator implements AutoCloseable {
     private final ChangeStepper stepper = new ChangeStepper();
     private volatile List<Step.Reason> waitReasons = List.of();
     private volatile boolean ready;
+    private volatile boolean roundRequested;
+    private boolean idle;
     /** The nodes that ran at the last poll. One that the target calls dead hands over its replicas like any other. */
     private NodeSet runningNodes = NodeSet.EMPTY;
 
@@ -72,8 +75,24 @@ final class Coordinator implements AutoCloseable {
         return ready && isTermCurrent();
     }
 
+    /** Returns whether a round should start before its delay has passed. A change has frequent rounds anyway. */
+    boolean isRoundRequested() {
+        return idle && roundRequested;
+    }
+
+    /** Requests a round, which finds the voters that have lost their state. */
+    VoterStatus checkVoters() {
+        roundRequested = true;
+        return new VoterStatus(
+                voters.areVotersFinal(getState().target().placement()),
+                raft.getVoterIds(),
+                raft.listUpToDateVoterIds());
+    }
+
     /** Does whatever is possible now, and returns the delay until the next round. */
     Duration runRound() throws IOException {
+        idle = false;
+        roundRequested = false;
         if (!ready) {
             takeOver();
         }
@@ -99,6 +118,7 @@ final class Coordinator implements AutoCloseable {
         // A new map may have ended a term, whose members the next round records as informed.
         if (getStatus().complete() && state.revision() == getState().revision()) {
             poller.close();
+            idle = true;
             return IDLE_ROUND_INTERVAL;
         }
         return MIN_ROUND_INTERVAL.plus(ROUND_INTERVAL_PER_NODE.multipliedBy(polledNodes.size()));

@@ -2,15 +2,18 @@ package io.causalkv.control;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.server.NodeContext;
+import io.causalkv.server.admin.Json;
 import io.causalkv.topology.change.DiskUsage;
 import io.causalkv.topology.change.ReplacementPlanner;
 import io.causalkv.topology.change.SilenceTracker;
+import io.causalkv.topology.change.SilenceTracker.Observation;
 import io.causalkv.topology.change.SilentNode;
 import io.causalkv.topology.change.SilentNode.Reason;
 import io.causalkv.topology.change.Target;
@@ -32,8 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Measures the silence of nodes, and submits the targets of the {@link ReplacementPlanner} as an operator would. Every
- * voter does so, and before the first change every founder, so a change of leader restarts no timeout. The leader
- * accepts only a successor of its latest target. While all nodes take part in the frontier, the monitor sends nothing.
+ * voter does so, and before the first change every founder, so a change of leader restarts no timeout. They adopt the starts of
+ * silences from each other, so that those survive a rolling restart. The leader accepts only a successor of its latest target. While all nodes take part in the frontier, the monitor sends nothing.
  */
 final class DeadNodeMonitor implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DeadNodeMonitor.class);
@@ -44,16 +47,20 @@ final class DeadNodeMonitor implements Closeable {
 
     private final NodeContext node;
     private final Supplier<@Nullable ControlState> stateSupplier;
+    private final Supplier<List<Integer>> voterIdSupplier;
     private final NodePoller poller;
     private final Thread thread =
             Thread.ofPlatform().name("causalkv-dead-nodes").daemon().unstarted(this::runRounds);
 
     private SilenceTracker silence = new SilenceTracker();
     private volatile List<SilentNode> silentNodes = List.of();
+    private volatile Observation observation = Observation.NONE;
     private volatile boolean closed;
 
     /** Creates a monitor. {@code stateSupplier} returns null while this node is neither a voter nor a founder. */
-    DeadNodeMonitor(NodeContext node, Supplier<@Nullable ControlState> stateSupplier) {
+    DeadNodeMonitor(
+            NodeContext node, Supplier<@Nullable ControlState> stateSupplier, Supplier<List<Integer>> voterIdSupplier) {
+        this.voterIdSupplier = voterIdSupplier;
         this.node = node;
         this.stateSupplier = stateSupplier;
         poller = new NodePoller(node);
@@ -66,6 +73,11 @@ final class DeadNodeMonitor implements Closeable {
     /** Thread-safe. */
     List<SilentNode> listSilentNodes() {
         return SilentNode.mergeObservations(silentNodes.stream());
+    }
+
+    /** Thread-safe. */
+    Observation getObservation() {
+        return observation;
     }
 
     /** Thread-safe. */
@@ -91,7 +103,8 @@ final class DeadNodeMonitor implements Closeable {
             while (!closed) {
                 TimeUnit.SECONDS.sleep(MIN_POLL_INTERVAL_SECONDS);
                 elapsedSeconds += MIN_POLL_INTERVAL_SECONDS;
-                if (elapsedSeconds >= getPollIntervalSeconds()) {
+                // A restarted voter must adopt the starts of silences before the other voters restart too.
+                if (!silence.hasPolled() || elapsedSeconds >= getPollIntervalSeconds()) {
                     elapsedSeconds = 0;
                     runRound();
                 }
@@ -113,6 +126,7 @@ final class DeadNodeMonitor implements Closeable {
             ControlState state = stateSupplier.get();
             if (state == null) {
                 silence = new SilenceTracker();
+                observation = Observation.NONE;
             }
             publishNodes(state == null ? List.of() : observeNodes(state.map(), state.target()));
             if (silentNodes.isEmpty()) {
@@ -133,6 +147,7 @@ final class DeadNodeMonitor implements Closeable {
         }
         NodeSet silentIds = findSilentNodes(map, diagnostics.liveNodes());
         silence.recordPoll(silentIds, ReplacementPlanner.findOutageNodeIds(map, target, silentIds), System.nanoTime());
+        exchangeSilenceStarts(map, diagnostics.timeMicros());
         ReplacementPolicy policy = target.placement().getProperties().replacementPolicy();
         boolean hasDueNode = silence.getSilenceByNodeId().entrySet().stream()
                 .anyMatch(entry ->
@@ -143,7 +158,7 @@ final class DeadNodeMonitor implements Closeable {
                         map,
                         target,
                         silence.getSilenceByNodeId(),
-                        silence.computeSilenceStarts(diagnostics.timeMicros()),
+                        observation.startMicrosByNodeId(),
                         NodeReport.toProgress(poller.fetchReports(polledNodes)),
                         usage)
                 .computeDecision();
@@ -157,6 +172,19 @@ final class DeadNodeMonitor implements Closeable {
                         ? silent.withReason(Reason.CONTROL_PLANE)
                         : silent)
                 .toList();
+    }
+
+    private void exchangeSilenceStarts(ClusterMap map, long pollMicros) {
+        Set<Integer> silentIds = silence.getSilenceByNodeId().keySet();
+        if (!silentIds.isEmpty() && FeatureLevels.hasLevel6(map)) {
+            List<Integer> voterIds = voterIdSupplier.get();
+            List<Node> others = listNodes(
+                    map, id -> voterIds.contains(id) && id != node.getConfig().nodeId() && !silentIds.contains(id));
+            poller.pollNodes(others, ControlCommands.SILENCE_STARTS, json -> Json.decode(json, Observation.class))
+                    .values()
+                    .forEach(other -> silence.adoptStarts(other, pollMicros));
+        }
+        observation = new Observation(pollMicros, silence.computeSilenceStarts(pollMicros));
     }
 
     /**

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Tag;
@@ -64,6 +65,38 @@ class VoterRepairTest {
             cluster.waitUntilComplete();
             cluster.stopNode(voterIds.get(1));
             assertThat(cluster.createKeyspace("second").target().version()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void survivesTheWipeOfEachVoterOnceThePreviousOneIsReady(@TempDir Path directory) throws IOException {
+        try (var cluster = new InProcessCluster(directory, null)) {
+            List<Integer> voterIds = cluster.createKeyspace("first").voterIds();
+            waitUntilAllVotersHaveALog(cluster);
+
+            for (int nodeId : voterIds.subList(1, 3)) {
+                cluster.replaceDisk(nodeId);
+                assertThat(cluster.getControlDirectory(nodeId)).isNotEmptyDirectory();
+            }
+
+            assertThat(cluster.createKeyspace("second").target().version()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void keepsTheStartOfASilenceAcrossTheRestartOfAVoter(@TempDir Path directory) throws IOException {
+        try (var cluster = new InProcessCluster(directory, null)) {
+            cluster.stopNode(2);
+            long startMicros = await().atMost(TIMEOUT).until(() -> cluster.findSilenceStart(0, 2), Objects::nonNull);
+            await().atMost(TIMEOUT).until(() -> cluster.findSilenceStart(1, 2), Objects::nonNull);
+            long restartMicros = cluster.getTimeMicros(0);
+
+            cluster.stopNode(1);
+            cluster.startNode(1);
+
+            assertThat(startMicros).isLessThan(restartMicros);
+            assertThat(await().atMost(TIMEOUT).until(() -> cluster.findSilenceStart(1, 2), Objects::nonNull))
+                    .isLessThan(restartMicros);
         }
     }
 

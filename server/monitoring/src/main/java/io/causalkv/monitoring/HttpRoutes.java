@@ -75,7 +75,11 @@ final class HttpRoutes {
         String path = new QueryStringDecoder(request.uri()).rawPath();
         return switch (path) {
             case "/health" -> fetchDiagnostics().thenApplyAsync(_ -> createText(OK, "ok"), executor);
-            case "/ready" -> fetchDiagnostics().thenApplyAsync(HttpRoutes::createReadiness, executor);
+            case "/ready" ->
+                fetchDiagnostics()
+                        .thenApplyAsync(
+                                diagnostics -> createReadiness(diagnostics.available() && node.passesReadinessChecks()),
+                                executor);
             case "/ready/redis" -> fetchDiagnostics().thenComposeAsync(this::fetchRedisReadiness, executor);
             default -> {
                 Principal principal = findPrincipal(request);
@@ -136,19 +140,19 @@ final class HttpRoutes {
 
     private CompletableFuture<FullHttpResponse> fetchRedisReadiness(NodeDiagnostics diagnostics) {
         if (!diagnostics.available()) {
-            return completedFuture(createReadiness(diagnostics));
+            return completedFuture(createReadiness(false));
         }
         return new SiteSessionProbe(node)
                 .runHealthCheck()
                 .thenApplyAsync(
                         refusal -> refusal.isEmpty()
-                                ? createReadiness(diagnostics)
+                                ? createReadiness(true)
                                 : createText(SERVICE_UNAVAILABLE, "the site refuses writes without a token"),
                         executor);
     }
 
-    private static FullHttpResponse createReadiness(NodeDiagnostics diagnostics) {
-        return diagnostics.available() ? createText(OK, "ready") : createText(SERVICE_UNAVAILABLE, "not ready");
+    private static FullHttpResponse createReadiness(boolean isReady) {
+        return isReady ? createText(OK, "ready") : createText(SERVICE_UNAVAILABLE, "not ready");
     }
 
     private static FullHttpResponse createChallenge() {

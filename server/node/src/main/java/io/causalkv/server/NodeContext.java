@@ -21,6 +21,7 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -82,6 +83,14 @@ public interface NodeContext {
 
     /** {@code exporter} adds its values to the metrics of each status. It does not run on the event loop. */
     void registerMetrics(Consumer<Map<String, Long>> exporter);
+
+    /** Returns whether the log had no map at the start, as on an empty disk. */
+    boolean hasStartedWithoutMap();
+
+    /** While {@code check} returns false the node serves requests, but is not reported as ready. It must not block. */
+    void registerReadinessCheck(BooleanSupplier check);
+
+    boolean passesReadinessChecks();
 
     void registerAdminCommand(String name, AdminCommand command);
 

@@ -216,7 +216,8 @@ public final class RollingRestart {
     /** A ping would not do: it reports a node as available once any one of its replicas serves reads. */
     private Map<Integer, NodeStatus> fetchServingStatuses(List<Node> nodes) throws IOException {
         return fetchStatuses(nodes).stream()
-                .filter(NodeStatus::available)
+                .filter(status ->
+                        status.available() && status.metrics().getOrDefault(NodeStatus.REJOINING_METRIC, 0L) == 0)
                 .collect(Collectors.toMap(NodeStatus::nodeId, status -> status, (first, _) -> first));
     }
 

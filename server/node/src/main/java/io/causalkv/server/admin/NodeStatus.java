@@ -26,6 +26,9 @@ public record NodeStatus(
         JsonNode diagnostics) {
     public static final String COMMAND = "status";
 
+    /** The gauge that is 1 while a node with a new disk waits for the control plane to restore its voters. */
+    public static final String REJOINING_METRIC = "control_rejoining";
+
     public boolean hasReplica(int shardId) {
         return diagnostics
                 .path("replicas")
