@@ -6,4 +6,4 @@
 - **Fix:** The Java client adds the round trip to the key's farthest replica before the first attempt, and gives a repetition no allowance.
 - **Test:** `AttemptDeadlineTest.repetitionShortensNoTimeToLiveAfterASuspensionOfAnyLength`.
 - **Cost:** A time to live is longer by that round trip, as the topology states it. If a repetition takes longer, the put is indeterminate.
-- **Unchanged:** A Redis port keeps the allowance, since `PTTL` must not exceed what was set. Its time is that of its node.
+- **Unchanged:** A Redis port keeps the allowance, since `PTTL` must not exceed what was set. Its time is that of its node. So does a client whose topology states no round trips, because its repetitions would otherwise fail on a WAN.

@@ -201,9 +201,10 @@ final class WriteOperation extends Operation {
         }
         // A repetition keeps the expiry, so its deadline only proves that the client's time was right. Any allowance
         // for its
-        // transit could hide a suspension of that length.
-        long allowanceMicros =
-                isRepetition && dispatcher.host.isInsideNode() ? Math.max(transitMicros, lateAttemptMicros) : 0;
+        // transit could hide a suspension of that length, so it has one only if the time to live includes none.
+        long allowanceMicros = isRepetition && countOffsetMicros != null && estimateRepetitionMicros() == 0
+                ? Math.max(transitMicros, lateAttemptMicros)
+                : 0;
         long arrivalDeadlineMicros = countOffsetMicros == null ? 0 : nowMicros + countOffsetMicros + allowanceMicros;
         boolean isBackdated = !isImport && getVersion().timestamp() <= context.getMaxPosition();
         return new Request.Write(id, items, context, isBackdated, arrivalDeadlineMicros);

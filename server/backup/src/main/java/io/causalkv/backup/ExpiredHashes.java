@@ -2,8 +2,10 @@ package io.causalkv.backup;
 
 import io.causalkv.backup.load.ItemWriter;
 import io.causalkv.client.model.VersionedValue;
+import io.causalkv.core.ImportedVersions;
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.RetainedReceipts;
 import io.causalkv.protocol.model.PurgeHold;
 import java.util.HashSet;
 import java.util.List;
@@ -39,14 +41,27 @@ final class ExpiredHashes {
             return writer;
         }
         return (items, readsFirst) -> {
+            List<VersionedValue> moved = items.stream().map(this::moveReceipt).toList();
             List<Integer> indexes = IntStream.range(0, items.size())
-                    .filter(index -> !isOmitted(items.get(index).key()))
+                    .filter(index -> !isOmitted(moved.get(index).key()))
                     .boxed()
                     .toList();
-            return writer.writeItems(indexes.stream().map(items::get).toList(), readsFirst)
+            return writer.writeItems(indexes.stream().map(moved::get).toList(), readsFirst)
                     .thenApply(failures -> failures.entrySet().stream()
                             .collect(Collectors.toMap(entry -> indexes.get(entry.getKey()), Map.Entry::getValue)));
         };
+    }
+
+    private VersionedValue moveReceipt(VersionedValue item) {
+        if (!RetainedReceipts.mustRetain(item.key(), item.value()) || !isOmitted(item.key())) {
+            return item;
+        }
+        Key key = RetainedReceipts.createRetainedKey(item.key());
+        return new VersionedValue(
+                key,
+                ImportedVersions.replaceChecksum(item.version(), key, item.value(), item.expiry()),
+                item.value(),
+                item.expiry());
     }
 
     /** Another part may have further fields, which only the header can mask. */

@@ -186,6 +186,19 @@ final class ImportedHashTest {
         assertHash(Versioned.NO_EXPIRY, "imported", "later");
     }
 
+    /** A known issue. With a fix, the later field is permanent. */
+    @Test
+    void isExpectedToFailToEndImportedExpiryOfHashThatWasEmptiedDuringImport() {
+        startImport();
+        hash.putFields(1, hash.deleteField(1, Context.EMPTY, "imported"), "later");
+        long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
+
+        importField("imported");
+        importExpiry(expiry);
+
+        assertHash(expiry, "later");
+    }
+
     /** With 2 s, the stored expiry passes before the item arrives. */
     @ParameterizedTest
     @ValueSource(ints = {2, 8})
