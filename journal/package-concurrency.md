@@ -7,7 +7,8 @@ behind whatever a connection held. See `worker_pool_overloads_session`, `hot_key
 
 ## Rule
 
-A command has one deadline. Shared work (a merge, a compaction, a node selection) runs once at a time, and a command waits for it only until that deadline. A command needs only the tokens that
+A command has one deadline. A merge or compaction runs once at a time, a node selection is shared for 250 ms, and a command waits for them only until that deadline.
+A command needs only the tokens that
 existed when it began, so it sends the result of the first merge that began after it, and never chases newer tokens. In Node, a call is written to an idle connection, or beside calls of its kind.
 
 ## Options for connections
@@ -32,6 +33,10 @@ Three node processes with round trips of 30 to 150 ms, on 8 shared cores at a ho
 | 6,000 by 50 workers of one session, one run | 14 s | 17 s |
 | 6,000 by 1,500 workers of one session | 60 s, half failed (the tester's run) | 2.5 s, none failed |
 | median `GET` beside 200 scripts on one key | 4.9 s (the tester's run) | 4 ms; beside 2,000 scripts, 3 ms |
+
+The first version stalled the event loop for up to 3.6 s in a test with faults and seven clients, and the stalls failed probes, which opened further connections. `createClient` of node-redis builds a class
+whenever its options differ from the last call's: 60 ms for alternating URLs, against 0.1 ms for `duplicate`. With `duplicate`, 300 users completed 108,090 commands in 45 s through a kill and a partition,
+with no stall above 0.4 s. The table was measured before that change.
 
 ## Costs
 

@@ -4,6 +4,9 @@ import { CausalKvError, convertError } from "./errors.js";
 
 const HANDSHAKE_TIMEOUT_MILLISECONDS = 3000;
 
+/** It never connects. `createClient` builds a class whenever its options differ from the last call's, which takes about 60 ms. */
+const TEMPLATE = createClient({ RESP: 2 });
+
 /** Options of node-redis, such as the certificate authority in `socket`. */
 export type ConnectionOptions = Pick<RedisClientOptions, "socket" | "username" | "password" | "name">;
 
@@ -35,7 +38,7 @@ export class Connection {
   constructor(url: string, options: ConnectionOptions) {
     // The default of rejectUnauthorized depends on the environment.
     const socket = { ...options.socket, rejectUnauthorized: true, checkServerIdentity, reconnectStrategy: false as const };
-    this.#client = createClient({ ...options, url, socket, RESP: 2, disableClientInfo: true, disableOfflineQueue: true });
+    this.#client = TEMPLATE.duplicate({ ...options, url, socket, disableClientInfo: true, disableOfflineQueue: true });
     // Pending commands report the error.
     this.#client.on("error", () => this.close());
     this.ready = this.#connect();

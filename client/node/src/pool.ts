@@ -93,7 +93,6 @@ export class Pool {
     for (const { connection } of this.#pipelines) {
       connection.close();
     }
-    this.#stopTimer();
   }
 
   #dispatchCalls(): void {
@@ -222,7 +221,8 @@ export class Pool {
     if (isReplyLate) {
       this.onLateReply();
     } else if (this.#pipelines.size === 0 && this.#queuedCount === 0 && surplus.length === 0) {
-      this.#stopTimer();
+      clearInterval(this.#timer);
+      this.#timer = undefined;
     }
   }
 
@@ -250,10 +250,5 @@ export class Pool {
     for (const { connection } of this.#idleConnections.splice(0, count)) {
       connection.close();
     }
-  }
-
-  #stopTimer(): void {
-    clearInterval(this.#timer);
-    this.#timer = undefined;
   }
 }

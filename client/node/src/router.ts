@@ -26,7 +26,7 @@ export class Router {
   readonly #nodes: Node[];
   readonly #timeout: number;
   /** The selections in progress, by their preferred node. The first selection has none. */
-  readonly #selections = new Map<Node | undefined, Promise<Node>>();
+  readonly #selections = new Map<Node | undefined, { startTime: number; result: Promise<Node> }>();
   #boundNode: Node | undefined;
   #localProbeTime = Number.NEGATIVE_INFINITY;
   #isClosed = false;
@@ -173,16 +173,15 @@ export class Router {
     );
   }
 
-  /** All commands that wait for the same probes share one selection. */
+  /** Commands share a recent selection. An old one may wait for a silent node, while another has recovered from a failed probe. */
   #awaitSelection(preferredNode: Node | undefined, deadline: number): Promise<Node> {
     let selection = this.#selections.get(preferredNode);
-    if (!selection) {
-      selection = this.#selectNode(preferredNode ? [preferredNode] : this.#localNodes).finally(() =>
-        this.#selections.delete(preferredNode),
-      );
+    if (!selection || performance.now() - selection.startTime >= LATE_REPLY_MILLISECONDS) {
+      const result = this.#selectNode(preferredNode ? [preferredNode] : this.#localNodes);
+      selection = { startTime: performance.now(), result: result.finally(() => this.#selections.delete(preferredNode)) };
       this.#selections.set(preferredNode, selection);
     }
-    return awaitBefore(selection, deadline, createProbeTimeoutError);
+    return awaitBefore(selection.result, deadline, createProbeTimeoutError);
   }
 
   /** Returns the first of `preferredNodes` to answer within PROBE_MILLISECONDS, or else binds to the first of all nodes to answer. */

@@ -1,6 +1,7 @@
 // Needs the installed package. A scripted node decides when each call is answered.
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { createRequire } from "node:module";
 import { createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -181,7 +182,9 @@ test("a pool bounds its connections and its queue, and a queued call has no effe
   let connectionCount = 0;
   const pool = new Pool(() => {
     connectionCount++;
-    return { ready: Promise.resolve(), isOpen: true, sendCommand: () => new Promise(() => {}), close() {} };
+    const connection = { ready: Promise.resolve() };
+    const closed = new Promise((resolve) => Object.assign(connection, { close: resolve }));
+    return Object.assign(connection, { sendCommand: () => closed });
   });
   const sendCall = (key, deadline = Number.POSITIVE_INFINITY) => pool.sendCall({ arguments: [], kind: "RUN SET", key, deadline });
   const sendCalls = (count) => Array.from({ length: count }, (_, index) => sendCall(String(index)).catch(() => {}));
@@ -194,4 +197,24 @@ test("a pool bounds its connections and its queue, and a queued call has no effe
 
   assert.equal(connectionCount, 256);
   pool.closeConnections();
+});
+
+test("a call times out on a closed connection whose handshake continues", async () => {
+  const { Pool } = await import(new URL("pool.js", import.meta.resolve("causalkv")));
+  const pool = new Pool(() => ({ ready: new Promise(() => {}), sendCommand: () => new Promise(() => {}), close() {} }));
+  const reply = pool.sendCall({ arguments: [], kind: "RUN GET", key: "key", deadline: performance.now() });
+
+  pool.closeConnections();
+
+  await assert.rejects(reply, { code: "TIMEOUT" });
+});
+
+test("a new connection builds no class of node-redis", async (context) => {
+  const { RedisClient } = createRequire(import.meta.resolve("causalkv"))("redis");
+  const factorySpy = context.mock.method(RedisClient, "factory");
+  const client = await new ScriptedNode().start(context);
+
+  await client.openSession().redis.get("key");
+
+  assert.equal(factorySpy.mock.callCount(), 0);
 });
