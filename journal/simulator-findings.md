@@ -69,6 +69,8 @@ watermarks. A transfer is now kept until its staged chunks are applied.
 - Refused scans in an outage (seeds 9, 136, 991): the session depends on an entry that only failed nodes hold, and whose
   key has been overwritten. A get is served, because its row is newer than the dot. A scan cannot be, because the dot's 6
   bits of sort key hash may stand for a key that the replica has never seen. This is now counted instead.
+- A change that was unfinished after 180 s (`SITE_SESSION` seed 5001097 at 90746f56) was not stuck. It moved 105 shards, one copy at a time, with three maps of 0.6 s for each.
+  A map was still being installed every 0.6 s, and only shards 101 to 103 were left. `condition=MAP` is the ordinary wait between two maps. The limit does not grow with the number of shards, and is unchanged.
 
 ## How sensitive the seeds are
 
