@@ -31,6 +31,9 @@ The rule does not apply to all nodes, because a lone write without a token would
 
 HAProxy has no fetch for "uses its backup servers". `be_conn_free` is -1 if any server in use has no `maxconn`, which tells that without a second list of the servers.
 
+An independent tester (a model) found that after a reload, HAProxy's old process kept pooled connections at the site that the new one had left: 30 of 40 reads missed a write.
+A reload now closes them, and counts as a move. The first connection after each start or reload therefore waits 3 s. Only that tester's script has checked this.
+
 ## What remains
 
 - [A dependency that was unreachable when it was read](bugs/move_drops_stranded_dependency.md).

@@ -3,6 +3,11 @@
 - **Found by:** an independent tester (a model).
 - **How it showed:** A consumer's node was paused after every 30 pages of a backlog of 40. After 150 pages it had received 115,000 repeats, and had not caught up.
 - **Cause:** Progress in a backlog was only in the cursor's hint, which another replica discards. The position rose at the end of the pass.
-- **Fix:** With each page the position rises to just below the lowest one that remains. The ring keeps those minima, and the store computes them for its change lists (`ChangeListMinima`), so no format changes. The script then took 44 pages, with 3,000 repeats.
-- **Cost:** A node reads each block of its change index once more. In the index, a change of replica repeats the rest of one flush.
-- **Test:** `FeedTest.keepsItsProgressInABacklogThroughChangesOfTheReplica` and `StoreTest.boundsThePositionsThatRemainInTheChangeIndex`.
+- **Fix:** A replica records its settled position with the end of its ring each second, and with the end of its change index every 30 s once the ring overflows (`OffsetMarks`). A cursor's position rises at each such mark.
+- **Cost:** One more flush every 30 s at a node whose rings overflow. The marks are in memory, so a replica gives no progress in the part of a backlog from before its last start or repair.
+- **Test:** `FeedTest.keepsItsProgressInABacklogThroughChangesOfTheReplica`.
+
+## The first fix lost changes
+
+It raised the position to just below the lowest one among the remaining rows (c591b1ac, in no release). An independent tester (a model) and 1 to 2% of the simulator's seeds showed two faults.
+A row's position differs between replicas, after a retried put or beside a cap. And a page that ends early passes the first entry of a repeated key, which may be the only one with the winner's position.

@@ -193,7 +193,7 @@ final class RequestDispatcher {
 
     void removeIdleSnapshots() {
         scans.removeIdleSnapshots();
-        feeds.removeEndedRings();
+        feeds.maintainRings();
     }
 
     void beginShutdown() {

@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class ChangeRing {
     /** The heap of an entry and its key, besides the key's bytes. */
     private static final int ENTRY_BYTES = 80;
-
-    /** The number of consecutive entries that share a lowest position. */
-    private static final int CHUNK_SIZE = 64;
 
     /** {@code timestamp} is that of the version. */
     record Change(Key key, long position, long timestamp) {}
@@ -52,8 +49,11 @@ final class ChangeRing {
     private final LinkedHashMap<WriteId, Long> positionsByPublishedWrite = new LinkedHashMap<>();
     private final Map<Integer, Long> publishedThroughByOrigin = new HashMap<>();
 
-    /** By the first offset of a chunk, the lowest position from there on. A chunk whose value equals that of the next is omitted. */
-    private final TreeMap<Long, Long> minPositionsByOffset = new TreeMap<>();
+    private final OffsetMarks ringMarks = new OffsetMarks();
+    private final OffsetMarks indexMarks = new OffsetMarks();
+
+    /** The end of the ring when the last of {@link #indexMarks} was requested. */
+    private long indexedOffset;
 
     private int headIndex;
     private long startOffset;
@@ -96,10 +96,27 @@ final class ChangeRing {
         return Objects.requireNonNull(changes.get(headIndex + (int) (offset - startOffset)));
     }
 
-    /** Returns a lower bound of the positions of the entries from {@code offset} on, which must be in the ring. */
-    long findMinPosition(long offset) {
-        Map.Entry<Long, Long> next = minPositionsByOffset.ceilingEntry(offset - offset % CHUNK_SIZE);
-        return next == null ? Long.MAX_VALUE : next.getValue();
+    Replica getReplica() {
+        return replica;
+    }
+
+    OffsetMarks getRingMarks() {
+        return ringMarks;
+    }
+
+    OffsetMarks getIndexMarks() {
+        return indexMarks;
+    }
+
+    /** Returns whether the ring has evicted entries that follow the last mark of the index. */
+    boolean needsIndexMark() {
+        return startOffset > indexedOffset;
+    }
+
+    /** Returns the receiver of the index's end after a flush that starts now. Each write up to {@code position} has settled. */
+    LongConsumer beginIndexMark(long position) {
+        indexedOffset = getEndOffset();
+        return indexEndOffset -> indexMarks.addMark(indexEndOffset, position);
     }
 
     void addRow(Row row) {
@@ -154,11 +171,6 @@ final class ChangeRing {
     }
 
     private void addChange(Change change) {
-        while (!minPositionsByOffset.isEmpty()
-                && minPositionsByOffset.lastEntry().getValue() >= change.position) {
-            minPositionsByOffset.pollLastEntry();
-        }
-        minPositionsByOffset.putIfAbsent(getEndOffset() - getEndOffset() % CHUNK_SIZE, change.position);
         changes.add(change);
         byteCount += ENTRY_BYTES + change.key.getEncoded().length;
         while (byteCount > maxBytes) {
@@ -170,7 +182,6 @@ final class ChangeRing {
         if (headIndex > changes.size() / 2) {
             changes.subList(0, headIndex).clear();
             headIndex = 0;
-            minPositionsByOffset.headMap(startOffset - CHUNK_SIZE).clear();
         }
     }
 }

@@ -7,6 +7,8 @@ import io.causalkv.protocol.model.Row;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.Replica;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Keeps a {@link ChangeRing} for each replica that has keys with a change feed. */
 final class ChangeRings {
@@ -16,6 +18,7 @@ final class ChangeRings {
     private final LocalNode node;
     private final Int2ObjectOpenHashMap<ChangeRing> ringsByShardId = new Int2ObjectOpenHashMap<>();
 
+    private long nextIndexMarkMicros;
     private ClusterMap knownMap;
     private FeedRetentions retentions;
 
@@ -59,8 +62,22 @@ final class ChangeRings {
         return ring;
     }
 
-    void removeEndedRings() {
+    /** Drops the rings that have ended, and adds to the {@link OffsetMarks} of the others. Call it about once a second. */
+    void maintainRings() {
         ringsByShardId.values().removeIf(ring -> !ring.isCurrent());
+        for (ChangeRing ring : ringsByShardId.values()) {
+            ring.getRingMarks().addMark(ring.getEndOffset(), ChangedKeyLister.computePosition(node, ring.getReplica()));
+        }
+        if (node.getMonotonicMicros() >= nextIndexMarkMicros
+                && ringsByShardId.values().stream().anyMatch(ChangeRing::needsIndexMark)) {
+            nextIndexMarkMicros = node.getMonotonicMicros() + node.config().maxVersionAgeMicros();
+            List<LongConsumer> receivers = ringsByShardId.values().stream()
+                    .map(ring -> ring.beginIndexMark(ChangedKeyLister.computePosition(node, ring.getReplica())))
+                    .toList();
+            node.host()
+                    .store()
+                    .flushChangeIndex(endOffset -> receivers.forEach(receiver -> receiver.accept(endOffset)));
+        }
     }
 
     private void handleMergedRow(Row row) {

@@ -108,21 +108,11 @@ final class ChangedKeyLister {
                 node.id(), ring.getId(), mark.offset(), mark.offset(), mark.position(), indexOffset, indexEndOffset);
     }
 
-    /** Returns the position from which another replica continues, if no remaining entry of the pass is below {@code minPosition}. */
-    private static long computeProgress(ShardCursor.Hint hint, long minPosition) {
-        return Math.min(hint.targetPosition(), minPosition - 1);
-    }
-
     private void readRing(ShardCursor requested, ShardCursor.Hint previous) {
         long endOffset = ring.getEndOffset();
         boolean hasReachedTarget = previous.ringOffset() >= previous.targetOffset();
-        ShardCursor cursor = requested.withHint(
-                null,
-                hasReachedTarget
-                        ? previous.targetPosition()
-                        : computeProgress(previous, ring.findMinPosition(previous.ringOffset())));
-        ShardCursor.Hint hint =
-                hasReachedTarget ? previous.withTarget(endOffset, computePosition(node, replica)) : previous;
+        ShardCursor cursor = requested.withHint(null, hasReachedTarget ? previous.targetPosition() : 0);
+        ShardCursor.Hint hint = hasReachedTarget ? selectTarget(previous, cursor.position()) : previous;
         long lastOffset = Math.min(Math.min(endOffset, hint.targetOffset()), hint.ringOffset() + MAX_VISITED_COUNT);
         long nextOffset = hint.ringOffset();
         var timestampsByKey = new HashMap<Key, Long>();
@@ -140,6 +130,14 @@ final class ChangedKeyLister {
                 cursor.withHint(
                         hint.withRingOffset(nextOffset), nextOffset == hint.targetOffset() ? hint.targetPosition() : 0),
                 nextOffset == endOffset);
+    }
+
+    /** In a backlog, the target is the first mark after a whole page, so that another replica repeats little. */
+    private ShardCursor.Hint selectTarget(ShardCursor.Hint hint, long position) {
+        ChangeRing.Mark mark = ring.getRingMarks().findNextMark(hint.ringOffset() + request.limit() - 1, position);
+        return mark != null && mark.offset() < ring.getEndOffset()
+                ? hint.withTarget(mark.offset(), mark.position())
+                : hint.withTarget(ring.getEndOffset(), computePosition(node, replica));
     }
 
     private void startIndexPass(ShardCursor cursor, long indexOffset) {
@@ -160,18 +158,22 @@ final class ChangedKeyLister {
         });
     }
 
-    private void readIndex(ShardCursor cursor, ShardCursor.Hint hint) {
+    /** A page ends at a mark, because one that ends early may pass entries whose keys it has listed at later ones. */
+    private void readIndex(ShardCursor requested, ShardCursor.Hint hint) {
+        OffsetMarks marks = ring.getIndexMarks();
+        ShardCursor cursor = requested.withHint(hint, marks.findPassedPosition(hint.indexOffset()));
+        ChangeRing.Mark mark = marks.findNextMark(hint.indexOffset(), cursor.position());
+        long endOffset = Math.min(hint.indexEndOffset(), mark == null ? Long.MAX_VALUE : mark.offset());
         var query = new VersionStore.ChangeQuery(
-                locators, cursor.position(), hint.indexOffset(), hint.indexEndOffset(), request.limit());
+                locators, cursor.position(), hint.indexOffset(), endOffset, request.limit());
         node.host().store().readChangeIndex(query, page -> {
             ShardCursor afterPass = cursor.withHint(hint.withIndexOffset(hint.indexEndOffset()), hint.targetPosition());
             if (page != null) {
-                long position = computeProgress(hint, page.minPosition());
                 page.changes()
-                        .forEach(change -> addKey(
-                                change.key(), () -> cursor.withHint(hint.withIndexOffset(change.offset()), position)));
+                        .forEach(change ->
+                                addKey(change.key(), () -> cursor.withHint(hint.withIndexOffset(change.offset()), 0)));
                 ShardCursor.Hint next = hint.withIndexOffset(page.nextOffset());
-                finishPage(next.isInIndex() ? cursor.withHint(next, position) : afterPass, false);
+                finishPage(next.isInIndex() ? cursor.withHint(next, 0) : afterPass, false);
             } else if (request.lastResort()) {
                 var scan = new ShardCursor.Scan(Math.max(1, cursor.position()), Key.ofLocator("", 0));
                 scanShard(afterPass.withScan(scan), scan);

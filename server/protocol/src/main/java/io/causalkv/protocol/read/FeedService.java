@@ -42,8 +42,8 @@ public final class FeedService {
         new Attempt(request, onReply).run();
     }
 
-    public void removeEndedRings() {
-        rings.removeEndedRings();
+    public void maintainRings() {
+        rings.maintainRings();
     }
 
     private final class Attempt implements Runnable {

@@ -34,15 +34,10 @@ final class ChangeIndexReader {
     }
 
     /** Returns null if the index lacks changes of the query. */
-    VersionStore.@Nullable ChangePage readPage(Database database, EngineMetadata metadata, ChangeListMinima minima)
-            throws IOException {
+    VersionStore.@Nullable ChangePage readPage(Database database, EngineMetadata metadata) throws IOException {
         if (metadata.unindexedPosition() > query.sincePosition()) {
             return null;
         }
-        metadata.changeLists().stream().findFirst().ifPresent(first -> minima.removeListsBefore(first.sequence()));
-        long minPosition = minima.findMinPosition(
-                database,
-                metadata.changeLists().stream().filter(this::isRemaining).toList());
         int readCount = 0;
         for (EngineMetadata.ChangeList list : metadata.changeLists()) {
             long firstIndex = Math.max(0, (query.startOffset() - toOffset(list.sequence(), 0)) >> ENTRY_BITS);
@@ -51,7 +46,7 @@ final class ChangeIndexReader {
                     index++) {
                 entryOffset = toOffset(list.sequence(), index);
                 if (entryOffset >= query.endOffset() || readCount++ == MAX_BLOCK_COUNT) {
-                    return new VersionStore.ChangePage(changes, Math.min(entryOffset, query.endOffset()), minPosition);
+                    return new VersionStore.ChangePage(changes, Math.min(entryOffset, query.endOffset()));
                 }
                 byte[] block = database.readValue(EngineKeys.getChangeBlockKey(list.sequence(), (int) index), null);
                 if (block == null) {
@@ -60,17 +55,11 @@ final class ChangeIndexReader {
                 ChangeBlocks.readBlock(block, this::addEntry);
                 if (changes.size() > query.limit()) {
                     long nextOffset = changes.removeLast().offset();
-                    return new VersionStore.ChangePage(changes, nextOffset, minPosition);
+                    return new VersionStore.ChangePage(changes, nextOffset);
                 }
             }
         }
-        return new VersionStore.ChangePage(changes, query.endOffset(), minPosition);
-    }
-
-    private boolean isRemaining(EngineMetadata.ChangeList list) {
-        return list.maxPosition() > query.sincePosition()
-                && toOffset(list.sequence(), list.blockCount()) > query.startOffset()
-                && toOffset(list.sequence(), 0) < query.endOffset();
+        return new VersionStore.ChangePage(changes, query.endOffset());
     }
 
     private void addEntry(byte[] key, long position) {

@@ -59,11 +59,6 @@ final class SimulatedChangeIndex {
                 changes.add(new VersionStore.IndexedChange(row.key(), offset));
             }
         }
-        long minPosition = entries.stream()
-                .skip(query.startOffset())
-                .mapToLong(Row::position)
-                .min()
-                .orElse(Long.MAX_VALUE);
-        return new VersionStore.ChangePage(changes, offset, minPosition);
+        return new VersionStore.ChangePage(changes, offset);
     }
 }

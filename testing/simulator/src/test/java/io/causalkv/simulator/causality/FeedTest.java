@@ -42,6 +42,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest {
     private static final ProtocolConfig SHORT_VERSION_AGE = ScriptedCluster.createConfig(SECOND, 1 << 18, 16);
@@ -82,15 +83,19 @@ class FeedTest {
         assertThat(readPage().changes()).isEmpty();
     }
 
-    /** Node 0 has the backlog in its ring, and each later node in its index. */
-    @Test
-    void keepsItsProgressInABacklogThroughChangesOfTheReplica() {
+    /** The smaller memory leaves most of the backlog only in the index. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 28, 1 << 19})
+    void keepsItsProgressInABacklogThroughChangesOfTheReplica(int memoryBytes) {
         List<Key> items = keys.stream()
                 .limit(30)
                 .flatMap(key ->
                         IntStream.rangeClosed(1, 100).mapToObj(index -> key.withSortKey(new byte[] {(byte) index})))
                 .toList();
-        openFeed(ScriptedCluster.startCluster(setRetention(ScriptedCluster.MAP, 600), ProtocolConfig.DEFAULT, items));
+        openFeed(ScriptedCluster.startCluster(
+                setRetention(ScriptedCluster.MAP, 600),
+                ScriptedCluster.createConfig(2 * SECOND, 1 << 18, 16).withMaxUnsettledBytes(memoryBytes),
+                items));
         ScriptedCluster.Session writer = cluster.openSession(0);
         for (int index = 0; index < items.size(); index += 100) {
             writer.checked.putBatch(items.subList(index, index + 100), () -> {});
