@@ -59,3 +59,12 @@ Continuous batches from a distant site, beside continuous puts of one of their k
 
 The simulator's users now race transactions with batches, and with their own puts that time out in flight. Its checker requires one winner for each batch and decision, and results above their session's failed writes.
 With raised versions and no guards, it found a split batch in `TRANSACTIONS` seed 4, and overwritten acknowledged puts in seeds 7, 10 and 14.
+
+`RaceSeedTest` failed 6 of its first 24 seeds before V6 and the comparison with partition tombstones. It takes about 0.4 core-seconds a seed, and `TRANSACTIONS` about 2.5, on a loaded machine.
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| e1a6c3a2 | 6,000 of `RaceSeedTest`, from 100,000 | 1: [a failed write is read first](bugs/failed_write_is_read_before_its_transaction.md) |
+| ef0e6386 | 8,000 of `RaceSeedTest`, from 200,000 | none |
+| ef0e6386 | 150 of `TRANSACTIONS`, from 5,007,000 | 3 gaps in a change feed |
+| 1bfc13e1 | 1,000 of `RaceSeedTest`, from 300,000 | none |
