@@ -35,6 +35,7 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | placeholder of a dropped extension | a decision with no voters and a quorum of 1 | its member withholds the expiry until the drop is chosen |
 | exclusions | log record type 74, peer message types 80 and 81, and the tags 30 and 31 of a replica's status | a restart [skips a long-dead peer](exclusions.md) |
 | awaited member | the tag 32 of a replica's status | a transaction's refusal names the node whose register a member still needs |
+| closed ranges | the last byte 6 of a range | a shard's range [leaves the table](bugs/closed_gap_refuses_shard_dot.md) while another of its origin stays open |
 | promised ballot | the tag 20 of a replica's status | an idle leader learns that it was deposed |
 | retained skipped ranges | the last byte 4 of a range, its range epoch, and the flags 1 (without limits) and 2 (hull). An envelope of rows can have a base version | [no range is forgotten](bugs/evicted_skipped_range_reads_stale.md) |
 | table files | RocksDB's format 6, and the empty file `store/level-6` | checksums cover the footer, the file and the offset |
@@ -62,6 +63,5 @@ These fixes of stale reads and refusals are designs, and the last column is reas
 | reused cluster time | yes | a stamp's third field is one more cap without effect (`ProvenanceCodec`). Clients of 0.4.0 must keep it, which needs a test |
 | an image beside a second lost copy | no: the reboot counts as a loss of the existing kind | |
 | the simulator's untraced failures | not known | |
-| gaps that close for each stream | yes | a shard's `closedThrough` is a range with a new last byte. The origin's field stays the minimum |
 | the limit that marked a rollback | yes | a new last byte of a range, followed by that limit |
 | caps that are rounded down | no: a rounded cap is an ordinary cap | |

@@ -24,6 +24,17 @@ class GapFieldsTest {
     }
 
     @Test
+    void decodesAClosedRange() {
+        var range = new GapTable.Range(1, 10, 11, 20, true, 2);
+        var expected = List.of(new GapTable.OriginGaps(3, 5, List.of(), List.of(), List.of(range.toClosedRange())));
+        ByteBuf buffer = Unpooled.buffer();
+
+        GapFields.writeTable(buffer, expected);
+
+        assertThat(GapFields.readTable(buffer)).isEqualTo(expected);
+    }
+
+    @Test
     void decodesOpenAndSkippedRanges() {
         List<GapTable.OriginGaps> expected = List.of(new GapTable.OriginGaps(
                 3,

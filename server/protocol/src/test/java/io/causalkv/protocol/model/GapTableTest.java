@@ -105,6 +105,28 @@ class GapTableTest {
         }
     }
 
+    @Test
+    void closesTheRangeOfOneShardInAnyOrder() {
+        var otherShardRange = new GapTable.Range(1, 10, 10, 21, false, 1);
+        var open = new GapTable.OriginGaps(0, 0, List.of(createRange(20), otherShardRange));
+        var closed = new GapTable.OriginGaps(
+                0, 0, List.of(), List.of(), List.of(createRange(20).toClosedRange()));
+        GapTable.OriginGaps marked = open.markRollbacks(15, GapTable.EMPTY, 1);
+
+        for (List<GapTable.OriginGaps> additions :
+                List.of(List.of(open, closed, marked), List.of(closed, marked, open))) {
+            GapTable table = GapTable.EMPTY.uniteWith(additions);
+
+            assertThat(table.getOpenRanges(0))
+                    .containsExactly(marked.openRanges().getLast());
+            assertThat(table.knowsGap(0, 20)).isTrue();
+            assertThat(table.hasGapEnd(20)).isTrue();
+            assertThat(table.uniteWith(List.of(new GapTable.OriginGaps(0, 21, List.of())))
+                            .getClosedRanges(0))
+                    .isEmpty();
+        }
+    }
+
     private static GapTable.OriginGaps createSkipped(int origin, long end) {
         return new GapTable.OriginGaps(origin, 0, List.of(), List.of(createRange(end)));
     }

@@ -3,7 +3,6 @@ package io.causalkv.simulator.availability;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
@@ -16,16 +15,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A known issue: journal/bugs/closed_gap_refuses_shard_dot.md. Node 2 has no replica of shard 1, but shares shard 0 with node 1. */
+/** Node 2 has no replica of shard 1, but shares shard 0 with node 1. */
 class ClosedGapRefusalTest {
     private static final Key KEY = ScriptedCluster.getKeys(1).getFirst();
     private static final Key OTHER_KEY = ScriptedCluster.getKeys(1).getLast();
 
     private final ScriptedCluster cluster = ScriptedCluster.startCluster();
 
-    /** With a fix, the replicas serve {@code merged} while node 2 is down. */
     @Test
-    void isExpectedToFailToServeAShardDotWhileAnotherShardHasAnOpenGap() {
+    void servesAShardDotWhileAnotherShardHasAnOpenGap() {
         cluster.openSession(0).putValue(KEY);
         cluster.awaitConvergence();
         cluster.injectFault(NodeAction.POWER_LOSS, 40 * SECOND, 2);
@@ -40,10 +38,9 @@ class ClosedGapRefusalTest {
         cluster.runFor(20 * SECOND);
 
         assertThat(sendGets(written)).hasOnlyElementsOfType(Reply.Value.class);
-        assertThat(sendGets(merged))
-                .hasOnlyElementsOfType(Reply.Failure.class)
-                .extracting(reply -> ((Reply.Failure) reply).code())
-                .containsOnly(ErrorCode.REPLICA_BEHIND);
+        assertThat(sendGets(merged)).hasOnlyElementsOfType(Reply.Value.class);
+        assertThat(cluster.getDiagnostics(1).replicas().getFirst().status().hasGap())
+                .isTrue();
 
         cluster.runFor(20 * SECOND);
         assertThat(sendGets(merged)).hasOnlyElementsOfType(Reply.Value.class);
