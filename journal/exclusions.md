@@ -59,3 +59,7 @@ Two bounded models were explored exhaustively. One has three arbiters, two image
 Both are safe, and each of ten weakened rules gives a violation. The second model found no new rule; discarding the votes of open rounds came from reading `RegisterCopy`, and has no other test.
 
 `ExcludedPeerImageTest` fails without the confirmation, the announcement of a start, the nonce, the second arbiter of a readmission, the other members' reports, or if an unconfirmed process stores its id.
+
+Without the confirmation, 3 of 100 `LONG_OUTAGE` seeds have a stale read. With it, 1,560 seeds of that scenario and 2,550 of the default mix, `HIDDEN_ROLLBACK`, `TRANSACTIONS` and `DEAD_NODES` had no stale read or lost write. They ran on several commits of one day.
+One found [an inconsistent backup](bugs/backup_misses_lost_dependency.md), which also occurs if no peer is skipped. Five had a gap in a change feed; of the three that were examined, none followed a skip in its shard.
+Two did not converge, with a wiped replica and no exclusion. About 1% had a refusal or a hidden write. Not all of those were traced, and none that was came from an exclusion.
