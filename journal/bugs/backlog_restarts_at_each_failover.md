@@ -3,8 +3,8 @@
 - **Found by:** an independent tester (a model).
 - **How it showed:** A consumer's node was paused after every 30 pages of a backlog of 40. After 150 pages it had received 115,000 repeats, and had not caught up.
 - **Cause:** Progress in a backlog was only in the cursor's hint, which another replica discards. The position rose at the end of the pass.
-- **Fix:** A replica records its settled position with the end of its ring each second, and with the end of its change index every 30 s once the ring overflows (`OffsetMarks`). A cursor's position rises at each such mark.
-- **Cost:** One more flush every 30 s at a node whose rings overflow. The marks are in memory, so a replica gives no progress in the part of a backlog from before its last start or repair.
+- **Fix:** A replica records its settled position with the end of its ring each second, and with the end of its change index after each quarter of a ring, at most every 10 s (`OffsetMarks`). A cursor's position rises at each such mark.
+- **Cost:** Up to one more flush every 10 s at a node with a busy feed. The marks are in memory, so a replica gives no progress in the part of a backlog from before its last start or repair.
 - **Test:** `FeedTest.keepsItsProgressInABacklogThroughChangesOfTheReplica`.
 
 ## The first fix lost changes

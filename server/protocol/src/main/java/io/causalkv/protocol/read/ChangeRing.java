@@ -52,8 +52,8 @@ final class ChangeRing {
     private final OffsetMarks ringMarks = new OffsetMarks();
     private final OffsetMarks indexMarks = new OffsetMarks();
 
-    /** The end of the ring when the last of {@link #indexMarks} was requested. */
-    private long indexedOffset;
+    /** The size of the entries since the last of {@link #indexMarks} was requested. */
+    private long unmarkedBytes;
 
     private int headIndex;
     private long startOffset;
@@ -108,14 +108,14 @@ final class ChangeRing {
         return indexMarks;
     }
 
-    /** Returns whether the ring has evicted entries that follow the last mark of the index. */
+    /** Returns whether the entries since the last mark of the index take a quarter of the ring. */
     boolean needsIndexMark() {
-        return startOffset > indexedOffset;
+        return unmarkedBytes > maxBytes / 4;
     }
 
     /** Returns the receiver of the index's end after a flush that starts now. Each write up to {@code position} has settled. */
     LongConsumer beginIndexMark(long position) {
-        indexedOffset = getEndOffset();
+        unmarkedBytes = 0;
         return indexEndOffset -> indexMarks.addMark(indexEndOffset, position);
     }
 
@@ -172,7 +172,9 @@ final class ChangeRing {
 
     private void addChange(Change change) {
         changes.add(change);
-        byteCount += ENTRY_BYTES + change.key.getEncoded().length;
+        int entryBytes = ENTRY_BYTES + change.key.getEncoded().length;
+        byteCount += entryBytes;
+        unmarkedBytes += entryBytes;
         while (byteCount > maxBytes) {
             Change evicted = Objects.requireNonNull(changes.set(headIndex++, null));
             startOffset++;

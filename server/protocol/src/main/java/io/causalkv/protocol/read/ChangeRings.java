@@ -70,7 +70,7 @@ final class ChangeRings {
         }
         if (node.getMonotonicMicros() >= nextIndexMarkMicros
                 && ringsByShardId.values().stream().anyMatch(ChangeRing::needsIndexMark)) {
-            nextIndexMarkMicros = node.getMonotonicMicros() + node.config().maxVersionAgeMicros();
+            nextIndexMarkMicros = node.getMonotonicMicros() + node.config().maxVersionAgeMicros() / 3;
             List<LongConsumer> receivers = ringsByShardId.values().stream()
                     .map(ring -> ring.beginIndexMark(ChangedKeyLister.computePosition(node, ring.getReplica())))
                     .toList();
