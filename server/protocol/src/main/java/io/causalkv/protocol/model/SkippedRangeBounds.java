@@ -47,7 +47,7 @@ public final class SkippedRangeBounds {
 
     /** The end of {@code earlier} is at most that of {@code later}. */
     static Range createHull(Range later, Range earlier) {
-        long start = Math.min(later.start(), earlier.start());
+        long start = Math.min(findHullStart(later), findHullStart(earlier));
         return new Range(
                 later.shardId(),
                 start,
@@ -58,6 +58,11 @@ public final class SkippedRangeBounds {
                 Math.min(later.rangeEpoch(), earlier.rangeEpoch()),
                 false,
                 Retention.HULL);
+    }
+
+    /** A hull keeps a {@link Range#hasTimeRestart restart of time} by starting below it. */
+    private static long findHullStart(Range range) {
+        return range.hasTimeRestart() ? Math.min(range.start(), range.clockEpochMicros() - 1) : range.start();
     }
 
     /**

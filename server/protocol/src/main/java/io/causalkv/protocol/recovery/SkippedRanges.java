@@ -21,6 +21,9 @@ import java.util.List;
  * gone, and no merge of the gap shows it.
  */
 final class SkippedRanges {
+    /** Leaves room for the dots that record a dependency on the range. */
+    private static final long MIN_RANGE_LENGTH = 4;
+
     private SkippedRanges() {}
 
     /** Returns the positions that such writes have in the streams of a member with a gap and of one that has lost its copy. */
@@ -99,6 +102,40 @@ final class SkippedRanges {
                         range.retention()))
                 .map(range -> new GapTable.OriginGaps(origin, 0, List.of(), List.of(range)))
                 .toList();
+    }
+
+    /**
+     * Returns the positions above the entries of {@code replica}, which is about to discard its watermarks after a {@link ForkDetector fork}.
+     * Its offer returns the lost period only that far. The members with a gap in {@code theirs} may all be images that had gone on.
+     */
+    static List<GapTable.OriginGaps> listRangesAboveFork(Replica replica, ReplicaStatus theirs) {
+        var ranges = new ArrayList<GapTable.OriginGaps>();
+        for (OriginStream stream : replica.getStreams()) {
+            Watermarks watermarks = theirs.findStream(stream.getOrigin());
+            for (StreamGap gap : watermarks == null ? List.<StreamGap>of() : watermarks.gaps()) {
+                if (!gap.followsReboot()
+                        || !gap.unansweredIds().contains(replica.getSelf().nodeId())
+                        || stream.getReceived() == Watermarks.SEALED) {
+                    continue;
+                }
+                long start = Math.max(stream.getReceived(), gap.maxReceived());
+                long fenced =
+                        Math.max(stream.getFence().promised(), stream.getFence().end());
+                long maxLimit = Math.max(Math.max(start, fenced), gap.maxLimit());
+                var range = new GapTable.Range(
+                        replica.getShard().id(),
+                        start,
+                        maxLimit,
+                        Math.max(gap.end(), maxLimit + MIN_RANGE_LENGTH),
+                        false,
+                        gap.clockEpochMicros(),
+                        replica.getShard().rangeEpoch(),
+                        false,
+                        GapTable.Retention.ABOVE_FORK);
+                ranges.add(new GapTable.OriginGaps(stream.getOrigin(), 0, List.of(), List.of(range)));
+            }
+        }
+        return ranges;
     }
 
     /** Returns whether a member has lost its copy, and the shard reports no loss. */

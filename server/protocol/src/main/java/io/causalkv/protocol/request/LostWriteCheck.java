@@ -182,7 +182,7 @@ final class LostWriteCheck {
     /** If time has restarted inside the range, the lost period can extend above it. Only a stamp tells its positions from later ones. */
     private @Nullable Evidence findReusedTimeEvidence(OriginRange entry) {
         GapTable.Range range = entry.range();
-        if (range.clockEpochMicros() <= range.start() || context.getMaxPosition() < range.end()) {
+        if (!range.hasTimeRestart() || context.getMaxPosition() < range.end()) {
             return null;
         }
         // The operands ascend by their clock epochs, so one that gives a dot comes first.
@@ -198,9 +198,12 @@ final class LostWriteCheck {
     /** A node that issues positions above {@code range} again knows it. But the lost period can have had gaps with higher ends. */
     private boolean mayBeFromLostPeriod(Stamp stamp, GapTable.Range range) {
         long originMicros = stamp.clockEpochMicros();
+        // Such a range is published only when the member returns, and later clock epochs have passed it by then.
+        boolean mayBeUnknown =
+                range.retention() == GapTable.Retention.ABOVE_FORK && originMicros > range.clockEpochMicros();
         return originMicros > Stamp.OLDEST.clockEpochMicros()
                 && originMicros != range.clockEpochMicros()
-                && (stamp.gapEnd() < range.end()
+                && ((stamp.gapEnd() < range.end() && !mayBeUnknown)
                         || !(state.getClockEpochs().isLoggedSince(originMicros, range.clockEpochMicros())
                                 || state.getGaps().hasGapEnd(stamp.gapEnd())));
     }

@@ -44,7 +44,7 @@ class GapFieldsTest {
                         new GapTable.Range(1, 11, 11, 20, false, 2, 7, false, Retention.EVICTABLE),
                         new GapTable.Range(1, 31, 32, 40, false, 2, 7, true, Retention.EVICTABLE),
                         new GapTable.Range(1, 41, 41, 50, false, 2, 7, false, Retention.HULL),
-                        new GapTable.Range(1, 51, 52, 60, false, 2, 7, false, Retention.EXACT),
+                        new GapTable.Range(1, 51, 52, 60, false, 2, 7, false, Retention.ABOVE_FORK),
                         new GapTable.Range(1, 61, 62, 70, false, 2, 7, true, Retention.EXACT))));
         ByteBuf buffer = Unpooled.buffer();
 
