@@ -16,6 +16,7 @@ import io.causalkv.protocol.recovery.GapCloser;
 import io.causalkv.protocol.recovery.LossMonitor;
 import io.causalkv.protocol.recovery.SalvageFinisher;
 import io.causalkv.protocol.recovery.ShardCreator;
+import io.causalkv.protocol.recovery.SnapshotDetector;
 import io.causalkv.protocol.recovery.StreamRecovery;
 import io.causalkv.protocol.recovery.StreamResumer;
 import io.causalkv.protocol.replication.Streams;
@@ -33,6 +34,7 @@ final class RecoveryCoordinator {
     private final Streams streams;
     private final FrontierTracker frontier;
     private final DiskVerifier verifier;
+    private final SnapshotDetector snapshots;
     private final StreamResumer resumer;
     private final GapCloser gapCloser;
     private final RangeRepair repair;
@@ -58,6 +60,7 @@ final class RecoveryCoordinator {
         this.streams = streams;
         this.frontier = frontier;
         verifier = new DiskVerifier(node, peers, frontier);
+        snapshots = new SnapshotDetector(node, verifier);
         resumer = new StreamResumer(node, peers);
         gapCloser = new GapCloser(node, peers, dots -> localDelivery.accept(new PeerMessage.ForwardDependencies(dots)));
         changes = new ChangedPartitions(node, peers);
@@ -77,6 +80,10 @@ final class RecoveryCoordinator {
 
     DiskVerifier getVerifier() {
         return verifier;
+    }
+
+    SnapshotDetector getSnapshots() {
+        return snapshots;
     }
 
     LossMonitor getLosses() {
@@ -123,7 +130,11 @@ final class RecoveryCoordinator {
             }
             case PeerMessage.Acknowledge acknowledge ->
                 streams.handleAcknowledgment(replica, senderId, acknowledge.received());
-            case PeerMessage.TransferRequest request -> transferSource.handleRequest(replica, senderId, request);
+            case PeerMessage.TransferRequest request -> {
+                if (!request.initialized() || !snapshots.detectFork(replica, request.watermarks())) {
+                    transferSource.handleRequest(replica, senderId, request);
+                }
+            }
             case PeerMessage.RangeRequest request ->
                 transferSource.handleRequest(replica, senderId, request, repair.getPendingRanges(replica));
             case PeerMessage.DigestRequest request -> antiEntropy.handleRequest(replica, senderId, request);

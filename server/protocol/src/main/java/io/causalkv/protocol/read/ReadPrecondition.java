@@ -13,6 +13,7 @@ import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
+import io.causalkv.protocol.state.UnconfirmedAppends;
 import io.causalkv.protocol.state.UnsettledWrite;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,7 @@ final class ReadPrecondition {
                     : matchesLocator(dot, locator, locatorMask);
             if (matches
                     && ((!replica.holdsDot(dot) && !isFenced(state, replica, dot))
+                            || mayBeFromLostRun(replica, dot)
                             || mayAwaitOffer(state, replica, dot))) {
                 missing = MissingWrites.addDot(missing, dot, true);
             }
@@ -169,6 +171,13 @@ final class ReadPrecondition {
                 && state.getGaps().getOpenRanges(dot.origin()).stream()
                         .noneMatch(range -> range.toShardDot(dot.origin()).equals(dot))
                 && dot.position() <= replica.getReadablePosition(stream);
+    }
+
+    /** A write of this process commits only once a follower has confirmed it; see {@link UnconfirmedAppends}. */
+    private static boolean mayBeFromLostRun(Replica replica, Dot dot) {
+        return dot.position() > replica.getUnconfirmedAppends().getConfirmedThrough()
+                && dot.origin() == replica.getSelf().nodeId()
+                && !dot.isShardDot();
     }
 
     private static boolean mayAwaitOffer(DurableState state, Replica replica, Dot dot) {

@@ -69,7 +69,11 @@ public final class PauseVerifier {
 
     private boolean isPaused(Replica replica) {
         OriginStream own = replica.findStream(node.id());
-        return own != null && own.getReceived() < resumedAtMicros && !replica.isCollecting() && !replica.isSuspended();
+        return own != null
+                && own.getReceived() < resumedAtMicros
+                && !replica.isCollecting()
+                && !replica.isSuspended()
+                && !replica.getUnconfirmedAppends().isForked();
     }
 
     /** A member that a gap has skipped may have entries from before this process, which its {@link ForkDetector} handles. */

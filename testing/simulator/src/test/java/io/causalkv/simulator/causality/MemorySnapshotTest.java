@@ -1,16 +1,23 @@
 package io.causalkv.simulator.causality;
 
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.ScriptedCluster;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +49,61 @@ class MemorySnapshotTest {
         assertThat(cluster.getCount("event.rollback_detected")).isOne();
         assertReadReturns(written);
         cluster.awaitConvergence();
+    }
+
+    /** No clock shows the pause, and the process passes the position of the write before it hears another node. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 4000})
+    void regainsAWriteThatAnIsolatedProcessWithRestoredClocksHasPassed(int isolationMillis) {
+        Runnable restoreSnapshot = cluster.getNode(0).takeMemorySnapshot(true);
+        Version written = writeAtNewProcess();
+
+        restoreSnapshot.run();
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.ofNodes(1, 2, 3, 4, 5), Direction.BOTH),
+                isolationMillis * MILLISECOND,
+                0);
+
+        assertNoStaleRead(written, 15 * SECOND);
+        assertThat(cluster.getCount("event.rollback_detected")).isOne();
+        assertReadReturns(written);
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void regainsAWriteOfALostPeriodBelowTheFailureTimeout() {
+        long snapshotMicros = cluster.getCluster().getTrueTimeMicros();
+        Runnable restoreSnapshot = cluster.getNode(0).takeMemorySnapshot(false);
+        Version written = writeAtNewProcess();
+        assertThat(cluster.getCluster().getTrueTimeMicros() - snapshotMicros).isLessThan(900 * MILLISECOND);
+
+        restoreSnapshot.run();
+
+        assertNoStaleRead(written, 10 * SECOND);
+        assertThat(cluster.getCount("event.rollback_detected")).isOne();
+        assertReadReturns(written);
+        cluster.awaitConvergence();
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
+    /** A known issue: journal/bugs/memory_snapshot_reads_stale.md. Every node that has heard the lost period is down. */
+    @Test
+    void isExpectedToFailToRefuseAWriteOfWhichNoRunningNodeKnows() {
+        List.of(2, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        cluster.runFor(2 * SECOND);
+        Runnable restoreSnapshot = takeSnapshot(false);
+        writer.putValue(KEY);
+        assertThat(getToken().getDots()).extracting(Dot::origin).containsExactly(0);
+        List.of(1, 5).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        cluster.getNode(0).pauseNode();
+        cluster.runFor(SECOND / 10);
+        cluster.getNode(0).resumeNode();
+
+        restoreSnapshot.run();
+        List.of(2, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        cluster.runFor(8 * SECOND);
+
+        assertReadReturns(olderVersion);
     }
 
     @ParameterizedTest
@@ -87,6 +149,17 @@ class MemorySnapshotTest {
         Runnable restoreSnapshot = cluster.getNode(0).takeMemorySnapshot(restoresClock);
         cluster.runFor(3 * SECOND);
         return restoreSnapshot;
+    }
+
+    /** Writes as soon as the process of the lost period can coordinate the write. */
+    private Version writeAtNewProcess() {
+        cluster.runUntil(
+                () -> cluster.getDiagnostics(0).available()
+                        && !cluster.getDiagnostics(0).replicas().getFirst().mayBeRolledBack(),
+                3 * SECOND);
+        Version written = writer.putValue(KEY);
+        assertThat(getToken().getDots()).extracting(Dot::origin).contains(0);
+        return written;
     }
 
     private Context getToken() {
