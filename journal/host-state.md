@@ -76,7 +76,7 @@ Each needs a copy of a machine that nobody has declared, and `node --restored` c
 | case | the execution with the same inputs, whose answer P3 requires | what else was considered |
 | --- | --- | --- |
 | the clone of a container, in a cluster of under six groups | For the original: a restart beside failed nodes (`ClonedContainerTest.keepsTheSiteContextIfNoCloneHasRun`). For the clone: a volume that has moved | The lease above refuses each rebooted site for W. Release 0.3.0 refused this read only because it refused the required one too |
-| a snapshot of memory that is under 1 s old | A pause of that length, as a garbage collection causes. Where no other node runs, a pause of any length (`UndetectedImageTest.servesTheSameLimitsAfterAPauseWithoutAHandoff`) | A round trip before each heartbeat would expose it to running peers, but delay all visibility by that round trip. This half is a trade, not an impossibility |
+| a snapshot of memory whose lost period no running member has | A short pause as the other holder fails | [A gap after each pause](bugs/memory_snapshot_reads_stale.md#no-running-member-has-the-lost-period-open) |
 
 ## `node --restored`
 
@@ -98,8 +98,8 @@ Start such a node with `node --restored`. Otherwise the sessions that depend on 
 | --- | --- | --- |
 | two disks are lost while the third replica is cut off | sessions that depend on a lost write; all, once it hears of the loss | other sessions until then, as in an outage of those two |
 | an operator accepts a loss | sessions that started before it | later sessions, Redis connections without a token, and Java clients of 0.3.0. A delete whose copies are all lost or damaged is such a write |
-| one holder is an undeclared image, and the other is one too, loses its disk or is replaced | sessions whose tokens are from the lost period, with `DATA_LOST`, or `REPLICA_BEHIND` if no node knows their time origin | other sessions. No loss is reported, since the nodes see only reboots and at most one failed disk. Also those sessions, where their tokens are no evidence: below feature level 5, at level 5 once 256 later [skipped ranges](../docs/frontier.md#gaps) exist, or if cluster time has restarted below the write and a returning node brings back the lost period's time origin or a part of its writes |
-| a process continues from a snapshot of its memory | sessions that depend on the lost period, if a running node [exposes it](../docs/frontier.md#pauses) | those sessions, if none does, if the snapshot is under 1 s old, or if the node's clocks were restored too and reach the session's time before it hears a peer |
+| one holder is an undeclared image, and the other is one too, loses its disk or is replaced | sessions whose tokens are from the lost period, with `DATA_LOST`, or `REPLICA_BEHIND` if no node knows their time origin | other sessions. No loss is reported, since the nodes see only reboots and at most one failed disk. Also those sessions, where their tokens are no evidence: below feature level 5, at level 5 once 256 later [skipped ranges](../docs/frontier.md#gaps) exist, or if cluster time has restarted below the write and a returning node [brings back](bugs/returning_node_hides_lost_period.md) the lost period's time origin |
+| a process continues from a snapshot of its memory | sessions that depend on the lost period, if a running node [exposes it](../docs/frontier.md#pauses) | those sessions, if a member passes the lost period before one that has received it is heard |
 | a clone of both directories runs elsewhere, no running node has its streams or its copy number, and the untouched original starts without a reboot | sessions whose tokens depend on the clone | Redis connections without a token at its site, since the nodes see only a restart |
 
 A member that has rebooted may be a second image, so the tokens of a lost period are refused even if that member is intact.

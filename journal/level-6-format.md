@@ -37,7 +37,7 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | awaited member | the tag 32 of a replica's status | a transaction's refusal names the node whose register a member still needs |
 | closed ranges | the last byte 6 of a range | a shard's range [leaves the table](bugs/closed_gap_refuses_shard_dot.md) while another of its origin stays open |
 | promised ballot | the tag 20 of a replica's status | an idle leader learns that it was deposed |
-| retained skipped ranges | the last byte 4 of a range, its range epoch, and the flags 1 (without limits) and 2 (hull). An envelope of rows can have a base version | [no range is forgotten](bugs/evicted_skipped_range_reads_stale.md) |
+| retained skipped ranges | the last byte 4 of a range, its range epoch, and the flags 1 (without limits), 2 (hull) and 4 ([above a fork](bugs/returning_node_hides_lost_period.md)). An envelope of rows can have a base version | [no range is forgotten](bugs/evicted_skipped_range_reads_stale.md) |
 | table files | RocksDB's format 6, and the empty file `store/level-6` | checksums cover the footer, the file and the offset |
 | voters' observations | the admin commands `control.silence-starts` and `control.check-voters`, with JSON results | [a restarted voter keeps the start of a silence](bugs/voter_restarts_block_replacement.md); [a wiped node waits for the Raft group](bugs/sequential_wipes_lose_control_plane.md) |
 | saved map | `cluster-ID-node-N-map` in the state directory: the map and its CRC-32C | the topology survives the loss of all volumes |
@@ -58,10 +58,6 @@ These fixes of stale reads and refusals are designs, and the last column is reas
 | --- | --- | --- |
 | a move of Redis clients between sites | no, if a new connection only waits for the frontier | the time of a site's departure would be a new `SiteSessionMessage` type |
 | automatic replacement of a last copy | yes | the incarnation that a peer last heard is a tag of a replica's status |
-| a lost requirement | not known: its fix has no design | a new log record type |
-| a snapshot of a process's memory | yes | the echo of a heartbeat is a tag of a replica's status |
-| reused cluster time | yes | a stamp's third field is one more cap without effect (`ProvenanceCodec`). Clients of 0.4.0 must keep it, which needs a test |
-| an image beside a second lost copy | no: the reboot counts as a loss of the existing kind | |
-| the simulator's untraced failures | not known | |
+| reused cluster time | yes | [not known](bugs/returning_node_hides_lost_period.md): clients of 0.4.0 reject a stamp's third field |
 | the limit that marked a rollback | yes | a new last byte of a range, followed by that limit |
 | caps that are rounded down | no: a rounded cap is an ordinary cap | |

@@ -23,7 +23,7 @@ A frontier above the node's stream only makes it wait. It is no proof, since a f
 All running nodes have the same state and inputs. In 1, the frontier later gives sessions the same limits, and P3 requires their reads (`UndetectedImageTest.servesTheSameLimitsAfterAPauseWithoutAHandoff`).
 The two rejected options would each tell these apart, the second only if a clock shows the pause.
 
-A jump of under 1 s is not checked, and a process with restored clocks sees no jump until it hears a peer. Closing those needs a round trip before every heartbeat.
+A jump of under 1 s is not checked, and a process with restored clocks sees no jump until it hears a peer. [The followers' watermarks](bugs/memory_snapshot_reads_stale.md) expose both.
 
 ## Details: Pauses
 

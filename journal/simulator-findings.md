@@ -316,7 +316,7 @@ Each cell is seeds, and in parentheses failures. The seeds start at 4110000000, 
 | 27 | `CONTEXT_EXCEEDS_CAP` | The same issue's limit on hidden writes (inferred) |
 | 15 | `DATA_LOST` without a loss | [Five were traced](bugs/l2_image_and_wipe.md#refusals-without-a-loss) |
 | 42 | other refusals, mostly `REPLICA_BEHIND` | Three that were read had five or more faults, and a node that was still down. Two backups found no cut in time, and one iteration with pages of one item outlasted the scenario's wait |
-| 3 | `NO_CONVERGENCE` | 4130000014 has three forks after an image with clocks behind. 4130018134 is [a wait for deferred rows](damaged-ranges.md#deferred-rows-of-different-origins). 4110000179 is a stalled repair that passes from 3ac0b304 on; not traced |
+| 3 | `NO_CONVERGENCE` | 4130000014 has [three forks](bugs/fork_of_other_shard_blocks_offer.md#a-shard-with-two-forks) after an image with clocks behind, which wait for `accept-loss`. 4130018134 is [a wait for deferred rows](damaged-ranges.md#deferred-rows-of-different-origins). 4110000179 is [a range that an undecided write made count as lost](bugs/undecided_write_loses_damaged_range.md) |
 | 1 | `COPY_DESTROYED` | [Fixed](damaged-ranges.md#an-old-disk-and-a-dropped-origin) |
 | 1 | `LOST_WRITE`, 4110000166 | The oracle did not know merges of expired puts; fixed in af899f01 |
 | 1 | `VERSION_ORDER`, 4110016936 | Both hosts that knew the time of an indeterminate write were removed, and the third had restarted with its clock behind. The guarantees state this limit |
@@ -326,6 +326,16 @@ Two further ranges were stopped early and are not counted. One had an `INCONSIST
 
 The failures of `HIDDEN_ROLLBACK` rose from 27 to 46 in 2,000. Commit 1aed9fdd already has 49. By inference, forwarding lets more sessions read on the other side of a partition.
 With the shared caps of cf9a44f4 applied to any number of origins, 1,500 seeds of that scenario and 500 of `VOLUME_FAULTS` had no stale read.
+
+## Failed seeds that were traced later
+
+| seed | commit | cause |
+| --- | --- | --- |
+| 47300267 and 47300802 of the default mix, `TRANSACTIONS` 47100179 | 7e075064, 4995a56f | The refusal follows images or a forged frontier, which the oracle accepts. The feed's consumer kept its refused session, because a feed now reports `DATA_LOST` for one shard instead of failing. Each passes there with that change of `FeedUsers` alone |
+| 47300389 of the default mix | 7e075064 | A forged frontier passed a killed node, so its start counted as a reboot beside a second one. The tokens had limits inside its skipped range, as after an image. The oracle counts such a start as a reboot since 9f2f89e3 |
+| `VOLUME_FAULTS` 51000310 | 90746f56 | [`DATA_LOST` without a loss](bugs/l2_image_and_wipe.md#refusals-without-a-loss): a fence had raised the frontier, and its members had lost or remounted their disks since (inferred) |
+| `VOLUME_FAULTS` 51000534 | 90746f56 | The same error. A token had a write from just after a restart of time, in an operand with the earlier clock epoch (inferred) |
+| `REPEATED_DAMAGE` 47201592, 47011929 and 47101192; `VOLUME_FAULTS` 3108 | builds that were never committed | They pass at the nearest commits, 63cd4c12 and the parent of 5bb1cdc9, so they cannot be traced. The execution that was recorded for the first is refused since d812a7ae |
 
 ## Details: A run
 

@@ -18,4 +18,4 @@ Waiting for every member after a reboot [stopped all writes](reboot_beside_faile
   While the peers renew a fence of the stream, no limit would be unverified, so the node goes on waiting; it is not capped then.
 - **Cost:** a restarted node coordinates writes about two round trips later, or up to 1 s beside a lagging member, or after its catch-up if it was fenced; not measured. No format changes.
 - **Test:** the same, with a reboot, and with and without a fence.
-- **Not covered:** some [snapshots of memory](../memory-snapshots.md), the limits inside a fence whose renewal has ended while a member lags, or a node that cannot open a gap because it is leaving the shard.
+- **Not covered:** some [snapshots of memory](memory_snapshot_reads_stale.md). [Three further cases](lost_requirement_reads_stale.md) are fixed.
