@@ -135,7 +135,7 @@ class UnloggedCommitTest {
                         ? new PeerMessage.Append(
                                 append.shardId(),
                                 append.rangeEpoch(),
-                                new Watermarks(senderId, 0, 0),
+                                new Watermarks(senderId, append.from().received(), 0),
                                 append.to().withGaps(List.of()),
                                 List.of(),
                                 positions)
