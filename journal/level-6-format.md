@@ -57,7 +57,7 @@ These fixes of stale reads and refusals are designs, and the last column is reas
 | fix | needs a format | how level 6 can add it |
 | --- | --- | --- |
 | a move of Redis clients between sites | no, if a new connection only waits for the frontier | the time of a site's departure would be a new `SiteSessionMessage` type |
-| automatic replacement of a last copy | yes | the incarnation that a peer last heard is a tag of a replica's status |
+| automatic replacement of a last copy | yes | [the time of a peer's return](bugs/replacement_removes_last_copy.md) is a new last byte of a range |
 | reused cluster time | yes | [not known](bugs/returning_node_hides_lost_period.md): clients of 0.4.0 reject a stamp's third field |
 | the limit that marked a rollback | yes | a new last byte of a range, followed by that limit |
 | caps that are rounded down | no: a rounded cap is an ordinary cap | |

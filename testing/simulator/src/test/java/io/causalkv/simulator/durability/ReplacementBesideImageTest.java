@@ -2,12 +2,15 @@ package io.causalkv.simulator.durability;
 
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.scenario.Fault;
+import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.scenario.TopologyChanger;
 import io.causalkv.simulator.support.ScriptedCluster;
 import java.util.List;
@@ -15,21 +18,29 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The automatic replacement of node 1, whose peers on the only shard are the nodes 0 and 2. Its site has a spare. */
+/** The automatic replacement of node 1, which shares the shard of {@link #key} with node 0. Its site has a spare. */
 class ReplacementBesideImageTest {
-    private static final Key KEY = ScriptedCluster.KEYS.getFirst();
-
     private final ScriptedCluster cluster =
             ScriptedCluster.startCluster(ScriptedCluster.createMap(List.of(List.of(0, 1, 2))), ProtocolConfig.DEFAULT);
     private final ScriptedCluster.Session writer = cluster.openSession(0);
+
+    /** The addition of the spare moves shards, so this is selected afterwards. */
+    private Key key;
 
     @BeforeEach
     void startVoter() {
         var changer = new TopologyChanger(cluster.getCluster(), cluster.testbed.faults());
         changer.startReplacingDeadNodes(10);
         changer.submitChange(planner -> planner.addSpare("site1", SimulatedClient.ADDRESSES));
-        writer.putValue(KEY);
         cluster.runFor(15 * SECOND);
+        key = ScriptedCluster.KEYS.stream()
+                .filter(candidate -> cluster.getCluster()
+                        .getReplicas(candidate)
+                        .containsAll(List.of(cluster.getNode(0), cluster.getNode(1))))
+                .findFirst()
+                .orElseThrow();
+        writer.putValue(key);
+        cluster.runFor(SECOND);
     }
 
     /** No other node hears from the two holders after the image, so no frontier exposes it. */
@@ -42,14 +53,30 @@ class ReplacementBesideImageTest {
         assertThat(cluster.testbed.environment().counters().getSums()).containsKey("replacement.unverified_restart");
         cluster.getNode(1).startNode();
         cluster.awaitConvergence();
-        assertThat(cluster.openSession(2).getValue(KEY).version()).isEqualTo(lastVersion);
+        assertThat(cluster.openSession(2).getValue(key).version()).isEqualTo(lastVersion);
+    }
+
+    /** A known issue: journal/bugs/replacement_removes_last_copy.md. Node 1 returns for one write, and only node 0 hears it. */
+    @Test
+    void isExpectedToFailToKeepTheNodeThatHasReturnedUnnoticed() {
+        cluster.injectFault(Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.BOTH), 5 * SECOND, 1);
+        cluster.runFor(5 * SECOND - SECOND / 4);
+        int[] otherIds =
+                IntStream.range(2, cluster.getCluster().getNodes().size()).toArray();
+        cluster.injectFault(
+                Fault.LinkAction.dropMessages(Scope.ofNodes(otherIds), Fault.Direction.BOTH), 2 * SECOND, 0, 1);
+        writeAndRestoreImage();
+
+        assertThatThrownBy(() -> cluster.runFor(40 * SECOND))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("the drop of n1 left the acknowledged");
     }
 
     @Test
     void replacesANodeThatWasSilentBeforeBothPeersRebooted() {
         cluster.getNode(1).cutPower();
         cluster.runFor(5 * SECOND);
-        Version lastVersion = writer.putValue(KEY);
+        Version lastVersion = writer.putValue(key);
         cluster.injectFault(Fault.NodeAction.POWER_LOSS, 10 * SECOND, 0);
         cluster.injectFault(Fault.NodeAction.POWER_LOSS, 20 * SECOND, 2);
 
@@ -57,7 +84,7 @@ class ReplacementBesideImageTest {
                 () -> !cluster.getCluster().getMap().findParticipantIds().contains(1), 60 * SECOND);
 
         cluster.runFor(5 * SECOND);
-        assertThat(writer.getValue(KEY).version()).isEqualTo(lastVersion);
+        assertThat(writer.getValue(key).version()).isEqualTo(lastVersion);
     }
 
     private Version writeAndRestoreImage() {
@@ -67,7 +94,7 @@ class ReplacementBesideImageTest {
         cluster.cutDirectLinks(2 * SECOND, 1, otherIds);
         cluster.runFor(SECOND / 5);
         cluster.getNode(0).takeBackup();
-        Version version = writer.putValue(KEY);
+        Version version = writer.putValue(key);
         cluster.getNode(0).cutPower();
         cluster.getNode(1).cutPower();
         cluster.getNode(0).restoreBackup();
