@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a transaction is served while at most one member of its shard is down. */
@@ -92,6 +93,10 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
         if (failure.message().contains("could overwrite the transaction")) {
             return "unfinished_import";
         }
+        if (failure.message().contains("extends an expiry")
+                && downNodes.stream().anyMatch(this::mayBeInOtherHalf)) {
+            return "extension_beside_other_half";
+        }
         // A transaction that was already proposed reports its cause only in the message.
         if ((failure.code() == ErrorCode.OVERLOADED || failure.message().contains("the write buffers or the disk"))
                 && (cluster.getConfig().maxUnsettledBytes() < ProtocolConfig.DEFAULT.maxUnsettledBytes()
@@ -110,5 +115,18 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
                                                         < transitionMicros))
                 ? "register_not_copied"
                 : null;
+    }
+
+    /** E9: returns whether {@code member} and the sites that have no healthy node are enough for a frontier of their own. */
+    private boolean mayBeInOtherHalf(SimulatedNode member) {
+        Set<Integer> healthySiteIds = cluster.getNodes().stream()
+                .filter(faults::isHealthy)
+                .map(node -> node.getEndpoint().siteId())
+                .collect(Collectors.toSet());
+        return GroupQuorum.createForCluster(cluster.getMap())
+                .isMetBy(cluster.getNodes().stream()
+                        .filter(node -> node.equals(member)
+                                || !healthySiteIds.contains(node.getEndpoint().siteId()))
+                        .mapToInt(SimulatedNode::getId));
     }
 }
