@@ -72,7 +72,11 @@ public final class PeerExcluder {
     }
 
     /** Call it for every status, also one with no replica. */
-    public void handleStatus(int senderId) {
+    public void handleStatus(int senderId, PeerMessage.Status status) {
+        // A node whose log is stalled still answers a request for its time.
+        if (status.replicas().isEmpty() && status.echoedIncarnation() != 0) {
+            return;
+        }
         heardAtMicrosByPeerId.replace(senderId, node.getMonotonicMicros());
         if (excluded.containsPeer(senderId)) {
             returnedIds = returnedIds.uniteWith(NodeSet.of(senderId));

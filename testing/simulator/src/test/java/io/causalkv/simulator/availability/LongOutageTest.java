@@ -124,6 +124,20 @@ class LongOutageTest {
                 .isPresent();
     }
 
+    /** Such a node sends no status of its own, but still answers a request for its time. */
+    @Test
+    void runsTransactionsAfterARebootBesideAStalledDisk() {
+        var cluster = new TransactionCluster(createMap(3, 1), SHORT_AGE_CONFIG);
+        cluster.sendWrite(1, cluster.createWrite(KEY, "0"));
+        cluster.injectFault(NodeAction.DISK_STALL, OUTAGE_MICROS, 1);
+        cluster.runFor(EXCLUSION_MICROS);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0);
+        cluster.runFor(4 * SECOND);
+
+        assertThat(cluster.getLatest(0, KEY)).isEqualTo("0");
+        assertThat(countEvents(cluster, "exclusion_changed")).isEqualTo(2);
+    }
+
     @Test
     void runsTransactionsOnceALateArbiterHasAnswered() {
         TransactionCluster cluster = startWithExclusion(createMap(3, 1));
