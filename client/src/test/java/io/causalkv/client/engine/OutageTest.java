@@ -271,6 +271,20 @@ class OutageTest extends EngineFixture {
         assertThat(outcome.latencyMicros).isLessThan(MAX_FAILURE_MICROS);
     }
 
+    @Test
+    void isExpectedToFailToReachALaggingReplicaAfterAnAttemptOnAStaleLinkToADeadOne() {
+        cluster.map = FakeCluster.createMapWithSpacing(80_000, 0, 0, 1, 2);
+        restartEngine(CONFIG.withSite("s3"));
+        runPut().getResult();
+        cluster.liveNodes = NodeSet.of(3);
+        cluster.runFor(2_000_000);
+        runPut().getResult();
+        cluster.nodes.get(2).mode = Mode.SILENT;
+        cluster.runFor(6_000_000);
+
+        assertThat(runPut().getFailure().code()).isEqualTo(ErrorCode.UNREACHABLE);
+    }
+
     /** Fails node 0. The other members are current, and refuse every get. */
     private void failOriginOfUnreplicatedWrite(int spacingMicros, int... memberIds) {
         cluster.map = FakeCluster.createMapWithSpacing(spacingMicros, 0, memberIds);
