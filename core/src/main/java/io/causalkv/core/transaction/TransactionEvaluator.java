@@ -233,11 +233,12 @@ public final class TransactionEvaluator {
             items = new TreeMap<>(item == null ? Map.of() : Map.of(item.key(), item));
         }
         int itemCount = items.size();
-        if (itemCount == 0) {
-            return createResult(Status.DONE, 0);
-        }
+        // Even an absent partition gets its tombstones, because an import may still bring older items.
         if (change.readsWholePartition() && clock.hasPassed(expiry)) {
             return deletePartition();
+        }
+        if (itemCount == 0) {
+            return createResult(Status.DONE, 0);
         }
         WriteItem first = items.firstEntry().getValue();
         boolean hasFields = items.lastKey().getSortKey().length > 0;

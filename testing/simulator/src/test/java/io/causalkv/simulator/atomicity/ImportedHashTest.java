@@ -102,6 +102,19 @@ final class ImportedHashTest {
         assertHash(Versioned.NO_EXPIRY, "imported", "later");
     }
 
+    @Test
+    void importedHashLosesToLaterPassedExpiryOfAbsentKey() {
+        startImport();
+        hash.cluster.runFor(PURGE_MICROS);
+        hash.cluster.runTransaction(0, Transaction.of(new Step.ExpirePartition(KEY, new Expiration(1, false), true)));
+        hash.putFields(1, Context.EMPTY, "later");
+
+        importField("imported");
+        importExpiry(getTime() + LONG_TIME_TO_LIVE_MICROS);
+
+        assertHash(Versioned.NO_EXPIRY, "later");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void winsOverSweepButNotOverTransactionBeforeItsHoldIsKnown(boolean deletesField) {
