@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -192,9 +193,26 @@ public final class ClientEngine {
      */
     public void listPartitions(
             SessionState session, String keyspace, @Nullable Key start, int limit, Callback<PartitionSlice> callback) {
+        listPartitions(session, keyspace, start, limit, key -> true, callback);
+    }
+
+    /** As above, but may omit the partitions that {@code isRequired} rejects. None of them is scanned, so none can fail the call. */
+    public void listPartitions(
+            SessionState session,
+            String keyspace,
+            @Nullable Key start,
+            int limit,
+            Predicate<Key> isRequired,
+            Callback<PartitionSlice> callback) {
         if (checkLimit(limit, callback) && admitFanOut(session, callback)) {
             startTask(new PartitionListing(
-                    dispatcher, session, keyspace, start, limit, dispatcher.callQuota.releaseOnOutcome(callback)));
+                    dispatcher,
+                    session,
+                    keyspace,
+                    start,
+                    limit,
+                    isRequired,
+                    dispatcher.callQuota.releaseOnOutcome(callback)));
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class PartitionListing extends ShardFanOut<PartitionSlice> {
     private final Key start;
     private final long lastLocator;
     private final int limit;
+    private final Predicate<Key> isRequired;
 
     PartitionListing(
             Dispatcher dispatcher,
@@ -43,10 +45,12 @@ final class PartitionListing extends ShardFanOut<PartitionSlice> {
             String keyspace,
             @Nullable Key start,
             int limit,
+            Predicate<Key> isRequired,
             Callback<PartitionSlice> callback) {
         super(dispatcher, session, callback);
         this.keyspace = keyspace;
         this.limit = limit;
+        this.isRequired = isRequired;
         int firstTag = keyspace.isEmpty() ? 1 : Locator.computeTag(keyspace);
         Key first = Key.ofLocator("", Locator.of(firstTag, Locator.NO_HOME, 0));
         this.start = start == null || start.compareTo(first) < 0 ? first : start;
@@ -149,7 +153,7 @@ final class PartitionListing extends ShardFanOut<PartitionSlice> {
             for (PartitionSlice.Partition partition : slice.partitions()) {
                 if (partition.hasItem()) {
                     partitions.add(partition);
-                } else {
+                } else if (isRequired.test(partition.key())) {
                     undeterminedKeys.add(partition.key());
                 }
             }

@@ -105,7 +105,14 @@ final class KeyListing {
         int limit = Math.max(MIN_PAGE_SIZE, options.count());
         execution.submitStep(() -> execution
                 .getEngine()
-                .listPartitions(execution.getSession(), keyspace, start, limit, execution.handleWith(step)));
+                .listPartitions(
+                        execution.getSession(), keyspace, start, limit, this::matchesKey, execution.handleWith(step)));
+    }
+
+    private boolean matchesKey(Key key) {
+        return Glob.matchesPattern(options.pattern(), RedisKeys.toRedisKey(key))
+                && execution.getPrincipal().hasRight(key.getKeyspace(), Right.READ)
+                && RedisKeys.hasRedisKey(key);
     }
 
     /** Below feature level 6, a hash is read once more, because its header may have expired all of its fields. */
@@ -114,12 +121,10 @@ final class KeyListing {
         for (PartitionSlice.Partition partition : slice.partitions()) {
             examinedCount++;
             Key key = partition.key();
-            byte[] redisKey = RedisKeys.toRedisKey(key);
-            if (!Glob.matchesPattern(options.pattern(), redisKey)
-                    || !execution.getPrincipal().hasRight(key.getKeyspace(), Right.READ)
-                    || !RedisKeys.hasRedisKey(key)) {
+            if (!matchesKey(key)) {
                 continue;
             }
+            byte[] redisKey = RedisKeys.toRedisKey(key);
             if (!PartitionHeader.isFieldKey(key)) {
                 addMatch(redisKey, "STRING");
             } else if (isMaskedByReplicas) {

@@ -202,10 +202,29 @@ final class PartitionMaskReadTest {
                         new Request.Scan(0, ALL_ITEMS, 10, context, true, false, Request.Scan.SINGLE_PAGE)))
                 .allSatisfy(read ->
                         TransactionCluster.assertRefusal(hash.cluster.sendRequest(2, read), ErrorCode.REPLICA_BEHIND));
+        assertThat(hash.cluster.sendRequest(2, new Request.Get(0, toField("later"), context, ReadMode.LATEST, true)))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.message()).endsWith("hash " + KEY));
         assertThat(hash.getField(2, context, "earlier", ReadMode.LATEST).value())
                 .isNull();
         hash.cluster.runFor(15 * SECOND);
         assertThat(hash.readHash(2, context)).containsExactly("later");
+    }
+
+    /** The cap of the first replica is lifted before the second one fails, so only the second failure bounds the refusal. */
+    @Test
+    void reportsExpiryOfOldFieldBesideLongDeadReplica() {
+        startFourReplicasWithExpiringHash();
+        hash.setExpiry(hash.putFields(1, Context.EMPTY, "earlier"), getTime() + 110 * SECOND);
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 200 * SECOND, 0);
+        hash.cluster.runFor(40 * SECOND);
+        Context context = hash.putFields(2, Context.EMPTY, "later");
+        hash.cluster.runFor(60 * SECOND);
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 100 * SECOND, 1);
+        hash.cluster.runFor(15 * SECOND);
+
+        assertThat(hash.getField(2, context, "later", ReadMode.LATEST).value()).isNull();
     }
 
     /** A known issue. With a fix, the field stays absent, or its first read is refused. */
