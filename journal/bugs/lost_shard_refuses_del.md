@@ -1,8 +1,10 @@
-# A lost shard takes writes, but refuses Redis DEL (open)
+# A lost shard took writes, but refused every Redis DEL (fixed for rewritten strings)
 
 - **Found by:** an independent tester (a model).
-- **Trigger:** Two of four replicas start without their disks.
-- **Effect:** `SET` and `HDEL` succeed, and `DEL` gets `RECOVERING`.
+- **Symptom:** Two of four replicas started without their disks. `SET` succeeded, and `DEL` of that key got `RECOVERING`.
 - **Cause:** `DEL` scans the key for its count, and a lost shard refuses every scan.
-- **Considered:** Counting the key as existing, as for an unreachable write. Every `DEL` of the shard would then return 1, also that of a one-time token that was used.
-- **Test:** `testing/known-bugs/run lost_shard_refuses_del`, which is expected to fail.
+- **Fix:** After that refusal it gets the string, which a lost shard serves if it was written since. A value proves the count 1.
+- **What remains:** `DEL` of a hash, of an older string or of an absent key is refused, because its count is unknown.
+- **Rejected on paper:** Counting the key as existing, as for an unreachable write. Every `DEL` of the shard would then return 1, also that of a one-time token that was used.
+- **Test:** `LostShardDeletionTest`.
+- **Cost:** `RECOVERING` is retryable, so such a `DEL` first waits for the scan's timeout of 5 s. One that is refused can wait twice as long.

@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
@@ -109,10 +110,24 @@ final class AtomicDeletion {
                         execution.handleWith(page -> onItems.accept(page.items()), failure -> {
                             if (failure.code() == ErrorCode.REPLICA_BEHIND) {
                                 onItems.accept(List.of(new ReadResult(stringKey, null, null)));
+                            } else if (failure.code() == ErrorCode.RECOVERING
+                                    || failure.code() == ErrorCode.DATA_LOST) {
+                                findRewrittenString(stringKey, failure, onItems);
                             } else {
                                 execution.finishWithFailure(failure);
                             }
                         }));
+    }
+
+    /** A lost shard refuses scans, but serves a string that was written since the loss. Only that proves that the key exists. */
+    private void findRewrittenString(Key stringKey, Failure scanFailure, Consumer<List<ReadResult>> onItems) {
+        execution.getEngine().getValue(execution.getSession(), stringKey, execution.handleWith(result -> {
+            if (result.value() == null) {
+                execution.finishWithFailure(scanFailure);
+            } else {
+                onItems.accept(List.of(result));
+            }
+        }));
     }
 
     private void addBatch(Key stringKey, List<Key> fieldKeys) {
