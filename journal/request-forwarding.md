@@ -8,7 +8,7 @@ Routing, hedging, limits and indeterminate writes then work as on any link, and 
 
 | rule | reason |
 | --- | --- |
-| The direct connection must have timed out (2 s), the cluster must report the node as live, and no available replica may be reachable | A dead node leaves the live set sooner, and an overloaded one answers pings, so neither opens further connections |
+| The direct connection must have timed out (2 s) or failed to connect for as long, the cluster must report the node as live, and every reachable replica must be unavailable or have shed the request | A dead node leaves the live set sooner, and an overloaded one answers pings, so neither opens further connections |
 | The gateway repeats pings, and nothing else | Messages are lost until it has found a relay. A second copy of a transaction could run too |
 | The client pings every second, and probes the direct link every 2 s | An unused route ends after 3 s |
 | Operations wait only for the first try; later ones alternate with direct connections | Otherwise a key that the gateway cannot reach either would no longer fail within 250 ms |

@@ -65,6 +65,8 @@ final class NodeLink {
     private boolean available = true;
     private @Nullable Failure failure;
     private boolean timedOut;
+    /** The time since which every direct connect has failed while the cluster has reported the node as live. */
+    private long connectFailureStartMicros = Long.MAX_VALUE;
     /** Whether a gateway has been tried since the node last answered a hello or a ping. */
     private boolean gatewayTried;
     /** Whether the last connection that failed had a gateway. A direct one follows it at once. */
@@ -117,7 +119,7 @@ final class NodeLink {
                 && (isSilent() || nowMicros - MAX_RECONNECT_MICROS < reconnectMicros);
     }
 
-    /** Returns whether the last connection ended in a timeout, and no later one has been answered. */
+    /** Returns whether the last connection ended in a timeout, or connects have failed for as long, and no later one has been answered. */
     boolean hasTimedOut() {
         return failure != null && timedOut;
     }
@@ -327,7 +329,9 @@ final class NodeLink {
     private void failConnection(Failure cause, boolean mayHaveRun) {
         long nowMicros = dispatcher.host.getMonotonicMicros();
         gatewayFailed = usesGateway();
-        timedOut = gatewayFailed || silence.getSilenceMicros() >= CONNECTION_TIMEOUT_MICROS;
+        timedOut = gatewayFailed
+                || silence.getSilenceMicros() >= CONNECTION_TIMEOUT_MICROS
+                || connectFailureStartMicros <= nowMicros - CONNECTION_TIMEOUT_MICROS;
         closeConnection();
         failure = cause;
         if (cause.code() == ErrorCode.RECOVERING) {
@@ -500,6 +504,9 @@ final class NodeLink {
             silence.recordActivity();
             long nowMicros = dispatcher.host.getMonotonicMicros();
             lastReplyMicros = nowMicros;
+            if (!usesGateway()) {
+                connectFailureStartMicros = Long.MAX_VALUE;
+            }
             Attempt attempt = dispatcher.findAttempt(reply.id());
             if (attempt != null) {
                 handleAttemptReply(attempt, reply, nowMicros);
@@ -535,6 +542,12 @@ final class NodeLink {
         @Override
         public void handleClose(String reason, boolean wasEstablished) {
             if (number == connectionNumber) {
+                if (!usesGateway()) {
+                    connectFailureStartMicros =
+                            !wasEstablished && dispatcher.view.hasLiveNodes() && dispatcher.view.isLive(node.id())
+                                    ? Math.min(connectFailureStartMicros, dispatcher.host.getMonotonicMicros())
+                                    : Long.MAX_VALUE;
+                }
                 failConnection(new Failure(ErrorCode.UNREACHABLE, reason), wasEstablished);
             }
         }

@@ -358,6 +358,11 @@ abstract class Operation {
         }
     }
 
+    /** Returns whether the node of {@code link} has refused the last attempt that it got with {@code OVERLOADED}. */
+    final boolean wasShedBy(NodeLink link) {
+        return (shedMask & getMemberBit(link)) != 0;
+    }
+
     final void failOperation(ErrorCode code, String message) {
         long earliestMicros = getEarliestFailureMicros();
         if (dispatcher.host.getMonotonicMicros() < earliestMicros && dispatcher.getTerminalFailure() == null) {

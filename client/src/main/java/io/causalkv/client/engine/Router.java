@@ -172,7 +172,10 @@ final class Router {
         }
     }
 
-    /** If the client reaches no available replica, connects through a node of its site to those that the cluster reports as live. */
+    /**
+     * If the client reaches no available replica that has not shed {@code operation}, connects through a node of its site to those that
+     * the cluster reports as live.
+     */
     private static void connectThroughGateway(Operation operation, Shard target, Binding route, long nowMicros) {
         Dispatcher dispatcher = operation.dispatcher;
         List<NodeLink> links = target.members().stream()
@@ -180,7 +183,9 @@ final class Router {
                 .map(member -> route.getLink(member.nodeId()))
                 .toList();
         Node gateway =
-                links.stream().anyMatch(link -> link.isUsable() && link.isAvailable()) ? null : route.findGateway();
+                links.stream().anyMatch(link -> link.isUsable() && link.isAvailable() && !operation.wasShedBy(link))
+                        ? null
+                        : route.findGateway();
         if (gateway == null
                 || !dispatcher.view.hasLiveNodes()
                 || !FeatureLevels.hasLevel5(dispatcher.getMap())

@@ -57,6 +57,9 @@ final class FakeCluster implements EngineHost {
     /** The behavior of one node. */
     static final class FakeNode {
         Mode mode = Mode.UP;
+        /** The state of the client's direct link to the node. It does not affect forwarded requests. */
+        Mode linkMode = Mode.UP;
+
         boolean available = true;
         boolean refusesBulkSocket;
         /** Whether bulk requests stay in the client's queue, as behind a slow link. */
@@ -234,7 +237,7 @@ final class FakeCluster implements EngineHost {
         List<Integer> resolved = resolver.apply(address);
         int nodeId = resolved.get(listener.selectAddress(resolved.size()));
         openConnections.add(nodeId);
-        if (nodes.get(nodeId).mode == Mode.STOPPED) {
+        if (nodes.get(nodeId).mode == Mode.STOPPED || nodes.get(nodeId).linkMode == Mode.STOPPED) {
             scheduleEvent(100, () -> listener.handleClose("connection refused", false));
         }
         return new FakeConnection(nodeId, listener);
@@ -304,13 +307,18 @@ final class FakeCluster implements EngineHost {
     }
 
     private final class FakeConnection implements Connection {
-        private final int nodeId;
+        private final int peerId;
         private final ConnectionListener listener;
-        private final FakeNode node;
+
+        /** The node that answers. It differs from {@code peerId} if that forwards the requests. */
+        private int nodeId;
+
+        private FakeNode node;
         private String site = "";
         private boolean broken;
 
         FakeConnection(int nodeId, ConnectionListener listener) {
+            peerId = nodeId;
             this.nodeId = nodeId;
             this.listener = listener;
             node = nodes.get(nodeId);
@@ -320,6 +328,8 @@ final class FakeCluster implements EngineHost {
         public void sendRequest(Request request) {
             if (request instanceof Request.Hello hello) {
                 site = hello.site();
+                nodeId = hello.forwarded() ? hello.nodeId() : peerId;
+                node = nodes.get(nodeId);
             }
             if (isControl(request) ? node.answersControlInProcess : node.inProcess) {
                 listener.handleReply(executeRequest(nodeId, request));
@@ -350,13 +360,14 @@ final class FakeCluster implements EngineHost {
 
         @Override
         public void close() {
-            openConnections.remove(Integer.valueOf(nodeId));
+            openConnections.remove(Integer.valueOf(peerId));
             broken = true;
         }
 
         private void receiveRequest(Request request, long oneWayMicros) {
             broken |=
                     node.mode != Mode.UP || (!site.isEmpty() && site.equals(cutOffSite) && !site.equals("s" + nodeId));
+            broken |= nodes.get(peerId).linkMode != Mode.UP;
             if (broken) {
                 return;
             }
