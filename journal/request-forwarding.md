@@ -14,6 +14,7 @@ Routing, hedging, limits and indeterminate writes then work as on any link, and 
 | Operations wait only for the first try; later ones alternate with direct connections | Otherwise a key that the gateway cannot reach either would no longer fail within 250 ms |
 | No forwarding at a gateway in a region that the keyspace excludes | A relay keeps the regions only of the keyspaces that both ends may hold |
 | 1,024 requests at most, for 6 s each, on the lane of transfers | Large values must not delay the streams |
+| Once a lane's buffer is half full, `OVERLOADED` replaces each reply to a read of over 8 KiB, also at a relay | A full buffer drops the replies to writes too |
 | Pings have a reserve of 1,024 more | A client closes a connection whose ping is refused. At the limit it failed its requests in flight, and waited for the direct link to time out again |
 
 ## Options that were only reasoned

@@ -1,17 +1,9 @@
-# Forwarded reads of large values make a replica drop the replies to other clients' transactions
+# Forwarded reads of large values made a node drop the replies to transactions
 
-**Open.** Found by an independent tester (a model). No fix has been tried. The test is `testing/known-bugs/run forwarded_replies_are_dropped`, which is expected to fail.
-
-**Kind** refusal.
-
-**Trigger** One fault. A site's links to all replicas of a shard fail, so its requests are forwarded. 30 connections there read values of 4 MiB, and one runs `INCR`.
-
-**Expected / Got** Expected replies or `OVERLOADED`. Some `INCR`s take effect, and fail as an indeterminate `TIMEOUT` after 5 s: 2 of 53 in the first run, and 4 of 16 with 58 readers. The counter was exact if they are included. About 30% of the reads get `OVERLOADED`, and none in the control.
-
-**Runs** 2 of 2, and once with 58 readers. It depends on timing.
-
-**Control** No link fails: not reproduced, 1 of 1, and once with 58 readers.
-
-**Cause** (reasoned) `RequestForwarder.handleMessage` serves a forwarded request with no admission, and sends its reply as a peer message. Beyond `peer_buffer_bytes` (32 MiB), `OutboundConnection.sendMessage` drops every message silently, small ones too. The gateway admits 1,024 requests of any size.
-
-**Fix to try** Replace a large reply to a read by `OVERLOADED` once the lane's buffer is half full, as `ClientConnection.exceedsMemory` does.
+- **Found by:** an independent tester (a model).
+- **Symptom:** 30 connections read values of 4 MiB through a gateway. Some `INCR`s of another one took effect, and failed as an indeterminate `TIMEOUT`.
+- **Cause:** The replies filled `peer_buffer_bytes` (32 MiB), beyond which a link drops every message.
+- **Fix:** Once that buffer is half full, the replica or relay replaces each reply to a forwarded read of over 8 KiB by `OVERLOADED` (`OutboundLink`).
+- **Test:** `OutboundLinkTest`. In one run of the trigger on a loaded machine, all 106 `INCR`s succeeded, and 399 of 1,169 reads got `OVERLOADED`.
+- **What remains:** By reading, large forwarded writes, or large results of transactions, can still fill the buffer.
+- **Cost:** Large forwarded reads have half of the buffer.

@@ -13,6 +13,7 @@ import io.causalkv.server.metrics.ServerMetrics.Counter;
 import io.causalkv.server.net.ByteStream;
 import io.causalkv.server.net.FrameOutput;
 import io.causalkv.server.net.NodeLoop;
+import io.causalkv.server.net.ReplySizes;
 import io.causalkv.server.security.Principal;
 import io.netty.buffer.ByteBuf;
 import java.util.Locale;
@@ -284,7 +285,7 @@ final class ClientConnection
         if (!memory.isExhausted() && output.getUnsentBytes() <= MAX_OUTPUT_BYTES) {
             return false;
         }
-        long payloadBytes = getPayloadBytes(reply);
+        long payloadBytes = ReplySizes.countPayloadBytes(reply);
         return payloadBytes > 0 && payloadBytes + output.getUnsentBytes() > 2L * memory.getGuaranteedBytes();
     }
 
@@ -316,28 +317,5 @@ final class ClientConnection
     private void close() {
         handleClose();
         output.closeStream();
-    }
-
-    /** Returns the size of the values in the reply to a read or a transaction, and 0 for other replies. */
-    private static long getPayloadBytes(Reply reply) {
-        if (reply instanceof Reply.Value value) {
-            return value.value() == null ? 0 : value.value().length;
-        }
-        if (reply instanceof Reply.Transacted transacted) {
-            return transacted.outcome().countBytes();
-        }
-        if (reply instanceof Reply.ShardResult result) {
-            return result.countPayloadBytes();
-        }
-        if (reply instanceof Reply.SnapshotPage snapshot) {
-            return getPayloadBytes(snapshot.page());
-        }
-        long byteCount = 0;
-        if (reply instanceof Reply.Page page) {
-            for (Reply.Item item : page.items()) {
-                byteCount += item.sortKey().length + item.value().length;
-            }
-        }
-        return byteCount;
     }
 }

@@ -1,7 +1,9 @@
 package io.causalkv.server.peer;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.server.net.ReplySizes;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
@@ -22,6 +24,9 @@ final class OutboundLink {
      * A peer that returns needs a transfer in any case.
      */
     private static final long MAX_HELD_BYTES_AFTER_FAILURE = 512 << 10;
+
+    /** The 1,024 pending requests of a gateway then take at most a quarter of the default buffer. */
+    private static final int MAX_SMALL_REPLY_BYTES = 8 << 10;
 
     static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -70,7 +75,30 @@ final class OutboundLink {
             connection = new OutboundConnection(
                     environment, helloSupplier.get(), address, addressIndex, maxHeldBytes, mayCompress);
         }
-        return connection.sendMessage(message, deferrable);
+        boolean isHalfFull = connection.getUnsentBytes() >= environment.bufferBytes() / 2;
+        return connection.sendMessage(isHalfFull ? shedLargeReadReply(message) : message, deferrable);
+    }
+
+    /**
+     * Replaces a large reply to a forwarded read by a refusal, also at a relay. A full buffer would drop the replies to writes too, which
+     * makes them indeterminate.
+     */
+    private static PeerMessage shedLargeReadReply(PeerMessage message) {
+        if (!(message.unwrapContent() instanceof PeerMessage.ForwardedReply(long forwardId, Reply reply))
+                || reply instanceof Reply.Transacted
+                || ReplySizes.countPayloadBytes(reply) <= MAX_SMALL_REPLY_BYTES) {
+            return message;
+        }
+        var refusal = new PeerMessage.ForwardedReply(
+                forwardId,
+                new Reply.Failure(
+                        reply.id(),
+                        ErrorCode.OVERLOADED,
+                        "the route to the gateway has no buffer space for the reply"));
+        return message instanceof PeerMessage.RouteEnvelope route
+                ? new PeerMessage.RouteEnvelope(
+                        route.sourceId(), route.destinationId(), route.incarnation(), route.echoedNonce(), refusal)
+                : refusal;
     }
 
     void handleTick() {
