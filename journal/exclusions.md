@@ -33,7 +33,7 @@ The timeout is the maximum version age. Safety does not depend on it, and the si
 
 ## Clusters without arbiters
 
-In a cluster of under five failure groups, two sites alone take writes. The rule then needs three nodes at each site, which all become arbiters, and is otherwise off. With one node a site it cannot hold together with P4.
+In a cluster of under five failure groups, two sites alone take writes. The rule then needs four groups and three arbiters at each site, and is otherwise off. [Three groups do not suffice](bugs/restart_without_two_arbiters.md). With one node a site it cannot hold together with P4.
 Nodes X and Y have the same disks and messages in these executions:
 
 1. All four nodes lose power, and X and Y return. P4 requires that they commit a write w.

@@ -6,5 +6,5 @@
 - **Fix:** At feature level 6 the members [exclude](../exclusions.md) a long-silent peer, and a restart skips it. Where a member still waits, the refusal is immediate and names both nodes.
 - **Cost:** A log record and two messages. A start must reach two arbiters, and the return of an excluded node takes one more round trip.
 - **Tests:** `LongOutageTest`, `ExcludedPeerImageTest` and the scenario `LONG_OUTAGE`.
-- **Still open** in a cluster of under five failure groups with under three nodes a site, where [no rule can also keep P4](../exclusions.md#clusters-without-arbiters), and in the [other cases](../exclusions.md#what-remains) without a confirmed exclusion.
+- **Still open** in a cluster of three failure groups, or of four with under three nodes a site, where [no rule can also keep P4](../exclusions.md#clusters-without-arbiters), and in the [other cases](../exclusions.md#what-remains) without a confirmed exclusion.
   `testing/known-bugs/run reboot_beside_dead_node_stops_transactions` has four nodes, and is expected to fail.

@@ -183,7 +183,7 @@ public final class PeerExcluder {
 
     private List<PeerExclusion.Peer> listRetainedPeers() {
         PeerExclusion exclusion = excluded.getExclusion();
-        return excluded.isConfirmed() && exclusion.epoch() == node.getMap().getEpoch()
+        return excluded.isConfirmed() && exclusion.epoch() == node.getMap().getEpoch() && exclusion.arbiterIds().equals(arbiterIds)
                 ? exclusion.peers().stream()
                         .filter(peer -> !returnedIds.contains(peer.nodeId()))
                         .toList()

@@ -1,5 +1,6 @@
 package io.causalkv.simulator.availability;
 
+import io.causalkv.core.map.Node;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static io.causalkv.simulator.support.TransactionCluster.KEY;
@@ -244,7 +245,20 @@ class LongOutageTest {
         cluster.sendWrite(0, cluster.createWrite(KEY, "1"));
     }
 
-    private static void assertQuickRefusal(TransactionCluster cluster, int nodeId) {
+    /** P4, with three sites of three nodes. */
+@Test
+void writesAfterARestartWithOneOtherNodeOutsideItsSite() {
+ClusterMap sixSites = createMap(3, 3);
+List<Node> nodes = sixSites.getNodes().stream().filter(node -> node.siteId() < 3).toList();
+var cluster = new TransactionCluster(MapGenerator.assembleMap(Topology.fromMap(sixSites), nodes, sixSites.getShards()), SHORT_AGE_CONFIG);
+cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, nodes.stream().filter(node -> node.siteId() > 0 && node.id() != 1).mapToInt(Node::id).toArray());
+cluster.injectFault(NodeAction.KILL, SECOND, 0);
+cluster.runFor(5 * SECOND);
+
+cluster.sendWrite(0, cluster.createWrite(KEY, "1"));
+}
+
+private static void assertQuickRefusal(TransactionCluster cluster, int nodeId) {
         long startMicros = cluster.nodes.getTrueTimeMicros();
         Reply reply = cluster.sendTransaction(nodeId, createIncrement());
 
