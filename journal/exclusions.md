@@ -51,7 +51,7 @@ So they commit w in the second too. Y fails again, and X is restored to an image
 ## Cost
 
 A start waits for a round trip to two arbiters, beside that to its peers. A node that restarts in a part of the cluster too small to take writes no longer catches up from a single reachable peer.
-In six simulated returns at round trips of 40 ms, an excluded node was available after 719 to 833 ms, and after 703 to 791 ms at level 5. A node with an exclusion sends one request a second to each arbiter.
+In six simulated returns at round trips of 40 ms, an excluded node was available after 719 to 833 ms, and after 703 to 791 ms at level 5. A node with an exclusion sends four requests a second to each arbiter. With one a second, reboots in quick succession lost the exclusion, because the last arbiter to start did not have it yet.
 
 ## Evidence
 

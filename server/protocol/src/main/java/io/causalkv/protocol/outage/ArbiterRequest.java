@@ -13,8 +13,8 @@ final class ArbiterRequest {
     /** A quorum suffices for most requests, so the first attempt opens few connections. Each further one asks twice as many arbiters. */
     private static final int FIRST_ARBITER_COUNT = Arbiters.QUORUM_SIZE + 1;
 
-    /** The first attempts are a quarter of a failure timeout apart, and later ones a whole one. */
-    private static final int FAST_ATTEMPT_COUNT = 12;
+    /** An arbiter that has restarted must have the exclusion again before it is ready, after which the next node may restart. */
+    private static final int ATTEMPTS_PER_TIMEOUT = 4;
 
     private final LocalNode node;
     private final long requestId;
@@ -67,7 +67,12 @@ final class ArbiterRequest {
             storingIds = reply.exclusionId() == exclusionId
                     ? storingIds.uniteWith(senderIds)
                     : storingIds.subtract(senderIds);
-            noncesByArbiterId.put(arbiterId, reply.nonce());
+            Long previousNonce = noncesByArbiterId.put(arbiterId, reply.nonce());
+            if (reply.exclusionId() != exclusionId
+                    && node.excludedPeers().isConfirmed()
+                    && (previousNonce == null || previousNonce != reply.nonce())) {
+                sendToArbiter(arbiterId);
+            }
         }
     }
 
@@ -75,9 +80,8 @@ final class ArbiterRequest {
         if (node.getMonotonicMicros() < nextAttemptMicros) {
             return false;
         }
-        attemptCount = Math.min(attemptCount + 1, FAST_ATTEMPT_COUNT);
-        nextAttemptMicros =
-                node.getMonotonicMicros() + node.getTimeoutMicros() / (attemptCount < FAST_ATTEMPT_COUNT ? 4 : 1);
+        attemptCount = Math.min(attemptCount + 1, Integer.SIZE);
+        nextAttemptMicros = node.getMonotonicMicros() + node.getTimeoutMicros() / ATTEMPTS_PER_TIMEOUT;
         return true;
     }
 

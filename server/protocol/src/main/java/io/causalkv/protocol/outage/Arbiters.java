@@ -24,9 +24,9 @@ public final class Arbiters {
     private static final int COUNT_PER_SITE_WITH_FEW_GROUPS = 3;
 
     /** Faults within two of this many independent groups leave a whole site beside the node's own. */
-private static final int MIN_GROUP_COUNT = 4;
+    private static final int MIN_GROUP_COUNT = 4;
 
-private Arbiters() {}
+    private Arbiters() {}
 
     /** Returns none if faults within two failure groups could leave a shard of {@code nodeId} writable, but without a quorum of arbiters. */
     public static NodeSet selectArbiterIds(ClusterMap map, int nodeId) {
@@ -35,12 +35,12 @@ private Arbiters() {}
             return NodeSet.EMPTY;
         }
         var quorum = GroupQuorum.createForCluster(map);
-boolean hasFewGroups = quorum.getRequiredCount() <= QUORUM_SIZE;
-int countPerSite = hasFewGroups ? COUNT_PER_SITE_WITH_FEW_GROUPS : COUNT_PER_SITE;
-NodeSet participantIds = map.findParticipantIds();
-if (hasFewGroups && quorum.countIndependentSites(participantIds.stream(), MIN_GROUP_COUNT) < MIN_GROUP_COUNT) {
-return NodeSet.EMPTY;
-}
+        boolean hasFewGroups = quorum.getRequiredCount() <= QUORUM_SIZE;
+        int countPerSite = hasFewGroups ? COUNT_PER_SITE_WITH_FEW_GROUPS : COUNT_PER_SITE;
+        NodeSet participantIds = map.findParticipantIds();
+        if (hasFewGroups && quorum.countIndependentSites(participantIds.stream(), MIN_GROUP_COUNT) < MIN_GROUP_COUNT) {
+            return NodeSet.EMPTY;
+        }
         NodeSet arbiterIds = NodeSet.EMPTY;
         for (List<Node> siteNodes : map.getNodes().stream()
                 .filter(node -> node.siteId() != self.siteId()

@@ -183,7 +183,9 @@ public final class PeerExcluder {
 
     private List<PeerExclusion.Peer> listRetainedPeers() {
         PeerExclusion exclusion = excluded.getExclusion();
-        return excluded.isConfirmed() && exclusion.epoch() == node.getMap().getEpoch() && exclusion.arbiterIds().equals(arbiterIds)
+        return excluded.isConfirmed()
+                        && exclusion.epoch() == node.getMap().getEpoch()
+                        && exclusion.arbiterIds().equals(arbiterIds)
                 ? exclusion.peers().stream()
                         .filter(peer -> !returnedIds.contains(peer.nodeId()))
                         .toList()

@@ -1,6 +1,5 @@
 package io.causalkv.simulator.availability;
 
-import io.causalkv.core.map.Node;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static io.causalkv.simulator.support.TransactionCluster.KEY;
@@ -12,6 +11,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Reply;
@@ -123,6 +123,27 @@ class LongOutageTest {
         assertThat(commands.<Version>runCommand(
                         0, Access.WRITE, (session, callback) -> session.putValue(KEY, 0, callback)))
                 .isPresent();
+    }
+
+    /** Node 1 is an arbiter too, so each start needs all the others. */
+    @Test
+    void keepsTheExclusionIfEachNodeRebootsOnceThePreviousIsAvailable() {
+        TransactionCluster cluster = startWithExclusion(createMap(4, 1));
+
+        for (int nodeId : List.of(0, 2, 3, 0, 2, 3)) {
+            cluster.injectFault(NodeAction.POWER_LOSS, 1300 * MILLISECOND, nodeId);
+            cluster.runFor(1300 * MILLISECOND);
+            cluster.runUntil(
+                    () -> cluster.nodes
+                            .getNode(nodeId)
+                            .getProtocol()
+                            .getDiagnostics()
+                            .available(),
+                    5 * SECOND);
+        }
+
+        assertThat(countEvents(cluster, "exclusion_confirmed")).isEqualTo(6);
+        assertThat(cluster.getLatest(0, KEY)).isEqualTo("0");
     }
 
     /** Such a node sends no status of its own, but still answers a request for its time. */
@@ -246,19 +267,27 @@ class LongOutageTest {
     }
 
     /** P4, with three sites of three nodes. */
-@Test
-void writesAfterARestartWithOneOtherNodeOutsideItsSite() {
-ClusterMap sixSites = createMap(3, 3);
-List<Node> nodes = sixSites.getNodes().stream().filter(node -> node.siteId() < 3).toList();
-var cluster = new TransactionCluster(MapGenerator.assembleMap(Topology.fromMap(sixSites), nodes, sixSites.getShards()), SHORT_AGE_CONFIG);
-cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, nodes.stream().filter(node -> node.siteId() > 0 && node.id() != 1).mapToInt(Node::id).toArray());
-cluster.injectFault(NodeAction.KILL, SECOND, 0);
-cluster.runFor(5 * SECOND);
+    @Test
+    void writesAfterARestartWithOneOtherNodeOutsideItsSite() {
+        ClusterMap sixSites = createMap(3, 3);
+        List<Node> nodes =
+                sixSites.getNodes().stream().filter(node -> node.siteId() < 3).toList();
+        var cluster = new TransactionCluster(
+                MapGenerator.assembleMap(Topology.fromMap(sixSites), nodes, sixSites.getShards()), SHORT_AGE_CONFIG);
+        cluster.injectFault(
+                NodeAction.POWER_LOSS,
+                OUTAGE_MICROS,
+                nodes.stream()
+                        .filter(node -> node.siteId() > 0 && node.id() != 1)
+                        .mapToInt(Node::id)
+                        .toArray());
+        cluster.injectFault(NodeAction.KILL, SECOND, 0);
+        cluster.runFor(5 * SECOND);
 
-cluster.sendWrite(0, cluster.createWrite(KEY, "1"));
-}
+        cluster.sendWrite(0, cluster.createWrite(KEY, "1"));
+    }
 
-private static void assertQuickRefusal(TransactionCluster cluster, int nodeId) {
+    private static void assertQuickRefusal(TransactionCluster cluster, int nodeId) {
         long startMicros = cluster.nodes.getTrueTimeMicros();
         Reply reply = cluster.sendTransaction(nodeId, createIncrement());
 
