@@ -186,7 +186,6 @@ public final class FeedUsers {
             checker.applyPage(page);
             cursor = page.cursor();
             group.lastOutcome = List.of(cursor.partsByShardId(), page.failures());
-            page.failures().forEach(this::replaceRefusedSession);
             countPhases();
             if (random.drawChance(0.3)) {
                 savedCursor = cursor.toString();
@@ -220,15 +219,11 @@ public final class FeedUsers {
             }
         }
 
-        /** A session from before an accepted loss, or from the lost period of an image, gets DATA_LOST for good. */
-        private void replaceRefusedSession(Failure failure) {
-            session = failure.code() == ErrorCode.DATA_LOST ? createSession() : session;
-        }
-
         private void handleFailure(Failure failure) {
             group.lastOutcome = failure;
             if (failure.code() != ErrorCode.FEED_EXPIRED) {
-                replaceRefusedSession(failure);
+                // A session from before an accepted loss gets DATA_LOST for good.
+                session = failure.code() == ErrorCode.DATA_LOST ? createSession() : session;
                 scheduleRead();
             } else if (!mayExpire.getAsBoolean() && !hasPassedRetention()) {
                 throw new Violation(
