@@ -8,3 +8,6 @@
 - **Cost:** In the second after a pause, a write whose session has no recent past waits for up to the rest of that second. An abandoned write whose socket was not reset
   now loses to the writes from during the pause by that read, and no longer by its version. It is refused if [unreachable replicas may have such a write](abandoned_write_beats_write_of_failed_origin.md).
 - **Test:** `ImportDuringPauseTest`, `ClientPresenceTest.datesAWriteAtItsArrivalWhileItCanBeAcknowledged`, `boundsTheBackdatingOfACommandFromABacklog`.
+
+`ImportDuringPauseTest` once read the imported value at another site, on a host at load 75, and 40 repeats did not. Its reader has no dependency on the write, which stays hidden while its origin has a cap.
+That cause is by reading: the run did not show whether the value came later. The test now waits for the written values, which a lost write would never give.

@@ -1,6 +1,7 @@
 package io.causalkv.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.causalkv.backup.hold.ClusterHolds;
 import io.causalkv.client.transport.NodeConnection;
@@ -10,6 +11,7 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,12 +62,12 @@ class ImportDuringPauseTest {
                 holds.waitUntilWritesAreVisible();
             }
 
-            // Site c may still lag, and then serve older values.
+            // The imported items are visible, and would stay so if they had won. The writes stay hidden while c has a cap.
             int readerPort = TestClusters.getPort(cluster, "a");
-            assertThat(List.of(
+            await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertThat(List.of(
                             TestClusters.runUntilSuccess(readerPort, "GET string"),
                             TestClusters.runUntilSuccess(readerPort, "HKEYS hash")))
-                    .containsExactly("acknowledged", "[]");
+                    .containsExactly("acknowledged", "[]"));
         }
     }
 }
