@@ -6,3 +6,5 @@
 - **Why it stays:** The origin sees the same if the unreachable batch deleted the last field. A put that it accepted then would get the old expiry, and be deleted by it, where Redis starts a permanent hash. Ending the expiry instead is wrong in the first execution.
   A dot that tells whether its batch deletes anything would end the first case, but changes the format of tokens. Nothing was built.
 - **Test:** `testing/known-bugs/run expiring_hash_refuses_put`, which is expected to fail.
+
+**Checked** by an independent tester (a model): this is no proof, since the executions look alike only with the present dots.

@@ -30,3 +30,5 @@ Nearly all failures were a shard that refuses every read until `accept-loss`. Th
 So neither is used. `node --restored` makes the loss known.
 
 The expected failure is `TwoImagesTest.refusesTheWriterIfBothHoldersAreImages`, in which a session from before the write reads the older value, and the shard reports no loss.
+
+**Checked** by an independent tester (a model): the argument holds for up to six independent groups. With seven, as in the reference topology, each acknowledgment could be noted at three further groups, which costs throughput and the two live halves, but breaks no promise. That was not built.

@@ -36,3 +36,5 @@ The last row breaks P3 after an ordinary stall, so the prototype is not used. A 
 It would give every pause beside a failed node the costs of a restart: an open gap, and the limit of 256.
 
 `node --restored` cannot be applied to a running process, so do not resume a node from a snapshot of its memory. The expected failure is `isExpectedToFailToRefuseAWriteOfWhichNoRunningNodeKnows`.
+
+**Checked** by an independent tester (a model): the argument holds only for the present tokens. A token that kept its dot until other groups know the frontier would tell the two executions apart. That was not built.

@@ -8,3 +8,5 @@
 - **Tests:** `LongOutageTest`, `ExcludedPeerImageTest` and the scenario `LONG_OUTAGE`.
 - **Still open** in a cluster of three failure groups, or of four with under three nodes a site, where [no rule can also keep P4](../exclusions.md#clusters-without-arbiters), and in the [other cases](../exclusions.md#what-remains) without a confirmed exclusion.
   `testing/known-bugs/run reboot_beside_dead_node_stops_transactions` has four nodes, and is expected to fail.
+
+**Checked** by an independent tester (a model): the argument holds for one node a site and at most four groups. It is not proved for two nodes a site.

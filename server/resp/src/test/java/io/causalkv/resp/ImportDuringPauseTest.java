@@ -62,12 +62,14 @@ class ImportDuringPauseTest {
                 holds.waitUntilWritesAreVisible();
             }
 
-            // The imported items are visible, and would stay so if they had won. The writes stay hidden while c has a cap.
+            // The imported items are visible, and would stay so if they had won. The writes stay hidden while c has a
+            // cap.
             int readerPort = TestClusters.getPort(cluster, "a");
-            await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertThat(List.of(
-                            TestClusters.runUntilSuccess(readerPort, "GET string"),
-                            TestClusters.runUntilSuccess(readerPort, "HKEYS hash")))
-                    .containsExactly("acknowledged", "[]"));
+            await().atMost(Duration.ofSeconds(30))
+                    .untilAsserted(() -> assertThat(List.of(
+                                    TestClusters.runUntilSuccess(readerPort, "GET string"),
+                                    TestClusters.runUntilSuccess(readerPort, "HKEYS hash")))
+                            .containsExactly("acknowledged", "[]"));
         }
     }
 }
