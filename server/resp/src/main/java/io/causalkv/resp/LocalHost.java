@@ -10,7 +10,6 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admission.RequestScheduler;
 import io.netty.handler.ssl.SslContext;
-import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * admitted and counted like the requests of any client.
  */
 final class LocalHost extends NettyHost {
+    private static final long MAX_BUFFERED_VALUE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
     private final NodeContext node;
     private final Address localAddress;
     private final RequestScheduler scheduler;
@@ -63,8 +64,7 @@ final class LocalHost extends NettyHost {
     private final class LocalConnection implements Connection, Consumer<Reply> {
         private final ConnectionListener listener;
 
-        /** At most one reply for each request in flight. */
-        private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+        private final LocalReplyBuffer replies = new LocalReplyBuffer(MAX_BUFFERED_VALUE_BYTES);
 
         private final Runnable deliveryTask = this::deliverReplies;
         private @Nullable Request currentRequest;
@@ -103,7 +103,7 @@ final class LocalHost extends NettyHost {
             if (replies.isEmpty()) {
                 node.getEventLoop().execute(deliveryTask);
             }
-            replies.add(reply);
+            replies.addReply(reply);
         }
 
         @Override
@@ -111,7 +111,7 @@ final class LocalHost extends NettyHost {
 
         private void deliverReplies() {
             while (!replies.isEmpty()) {
-                listener.handleReply(replies.remove());
+                listener.handleReply(replies.removeReply());
             }
         }
     }

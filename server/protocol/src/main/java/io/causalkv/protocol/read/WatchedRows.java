@@ -12,13 +12,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored rows of a few keys of one partition. They are those of one instant: of the event that creates this object if all
  * are cached, and otherwise of every event between the end of {@link #loadRows} and {@link #stopWatching}.
+ *
+ * <p>Only the last key may have a large value. Nothing charges the rows of a read that waits for the disk, so such a value is
+ * dropped if it arrives before the other rows, and is read again after them.
  */
 final class WatchedRows implements RowWatchers.Watcher {
+    static final int MAX_RETAINED_VALUE_BYTES = 1 << 10;
+
     private final LocalNode node;
     private final List<Key> keys;
     private final @Nullable Row[] rows;
     private final boolean[] cachedFlags;
     private int unreadCount;
+    private boolean mustRereadLastRow;
 
     WatchedRows(LocalNode node, List<Key> keys) {
         this.node = node;
@@ -31,7 +37,7 @@ final class WatchedRows implements RowWatchers.Watcher {
             if (lookup == null) {
                 unreadCount++;
             } else {
-                rows[index] = lookup.row();
+                addStoredRow(index, lookup.row());
             }
         }
     }
@@ -49,15 +55,37 @@ final class WatchedRows implements RowWatchers.Watcher {
         }
         for (int index = 0; index < rows.length; index++) {
             if (!cachedFlags[index]) {
-                node.host().store().loadRow(keys.get(index), lookup -> {
-                    if (lookup.row() != null) {
-                        handleMergedRow(lookup.row());
-                    }
-                    if (--unreadCount == 0) {
-                        onLoaded.run();
-                    }
-                });
+                loadRow(index, onLoaded);
             }
+        }
+    }
+
+    private void loadRow(int index, Runnable onLoaded) {
+        node.host().store().loadRow(keys.get(index), lookup -> {
+            unreadCount--;
+            addStoredRow(index, lookup.row());
+            if (unreadCount == 0 && mustRereadLastRow) {
+                // Even a cached row is loaded, since the store bounds the bytes that one event delivers.
+                mustRereadLastRow = false;
+                unreadCount++;
+                loadRow(rows.length - 1, onLoaded);
+            } else if (unreadCount == 0) {
+                onLoaded.run();
+            }
+        });
+    }
+
+    private void addStoredRow(int index, @Nullable Row row) {
+        if (row == null) {
+            return;
+        }
+        if (index == rows.length - 1
+                && unreadCount > 0
+                && row.value() != null
+                && row.value().length > MAX_RETAINED_VALUE_BYTES) {
+            mustRereadLastRow = true;
+        } else {
+            rows[index] = Row.merge(rows[index], row);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.causalkv.storage.store;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.Limits;
 import io.causalkv.storage.engine.Engine;
 import io.causalkv.storage.io.StorageRuntime;
 import io.causalkv.storage.table.BatchReader;
@@ -30,6 +31,10 @@ final class ReadScheduler {
     private static final int MAX_BATCH_BYTES = 1 << 20;
     /** A reader finds its next batch without waiting for the event loop. */
     private static final int MIN_WAITING_BATCH_COUNT = 3;
+    /** The last row of a blocking batch may have the largest value, which is copied once while it is decoded. */
+    private static final int MAX_BLOCKING_BATCH_HEAP_BYTES = MAX_BATCH_BYTES + 2 * Limits.MAX_VALUE_BYTES;
+    /** No client is charged for the rows of a batch, so the blocking batches together get this fraction of the heap. */
+    private static final int HEAP_SHARE_DIVISOR = 6;
 
     /** A read of the engine. */
     interface Read {
@@ -93,10 +98,24 @@ final class ReadScheduler {
         this.runtime = runtime;
         this.engine = engine;
         this.buffer = buffer;
-        this.asyncReads =
-                new ReadQueue<>("store-aio", ASYNC_READER_COUNT, BatchReader.MAX_BATCH_SIZE, this::executeAsyncReads);
+        this.asyncReads = new ReadQueue<>(
+                runtime.createWorker("store-aio", ASYNC_READER_COUNT),
+                ASYNC_READER_COUNT + MIN_WAITING_BATCH_COUNT,
+                BatchReader.MAX_BATCH_SIZE,
+                this::executeAsyncReads);
         this.blockingReads = new ReadQueue<>(
-                "store-read", readerCount, MAX_BLOCKING_BATCH_SIZE, ReadScheduler::executeBlockingReads);
+                runtime.createWorker("store-read", readerCount),
+                computeMaxBlockingBatchCount(readerCount, Runtime.getRuntime().maxMemory()),
+                MAX_BLOCKING_BATCH_SIZE,
+                ReadScheduler::executeBlockingReads);
+    }
+
+    /** Returns at least 2, so that one slow read does not delay all others. */
+    static int computeMaxBlockingBatchCount(int readerCount, long heapBytes) {
+        return Math.clamp(
+                heapBytes / HEAP_SHARE_DIVISOR / MAX_BLOCKING_BATCH_HEAP_BYTES,
+                2,
+                readerCount + Math.max(readerCount, MIN_WAITING_BATCH_COUNT));
     }
 
     void submitRead(Read read) {
@@ -188,9 +207,9 @@ final class ReadScheduler {
         private final BatchExecutor<R> executor;
         private int runningBatchCount;
 
-        ReadQueue(String name, int readerCount, int maxBatchSize, BatchExecutor<R> executor) {
-            this.readers = runtime.createWorker(name, readerCount);
-            this.maxBatchCount = readerCount + Math.max(readerCount, MIN_WAITING_BATCH_COUNT);
+        ReadQueue(StorageRuntime.Worker readers, int maxBatchCount, int maxBatchSize, BatchExecutor<R> executor) {
+            this.readers = readers;
+            this.maxBatchCount = maxBatchCount;
             this.maxBatchSize = maxBatchSize;
             this.executor = executor;
         }
