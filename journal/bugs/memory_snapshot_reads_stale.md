@@ -16,7 +16,7 @@
 
 The other holder of the write is down or cut off, and the remaining members had received nothing of that period. The stream then continues without it.
 
-**If the process sees no pause, no rule can refuse all such tokens:**
+**If the process sees no pause, no rule can refuse all such tokens of the present form:**
 
 1. The third member is down. From t on, the other nodes hear neither O nor B, nor a node N. O pauses for 0.8 s, and B and N fail meanwhile.
 2. The same, but O's snapshot is taken at t, and O runs on. O and B commit w, and N's frontier replaces its dot by the limit p. After 0.8 s, O continues from the snapshot.
