@@ -61,3 +61,16 @@ These fixes of stale reads and refusals are designs, and the last column is reas
 | reused cluster time | yes | [not known](bugs/returning_node_hides_lost_period.md): clients of 0.4.0 reject a stamp's third field |
 | the limit that marked a rollback | yes | a new last byte of a range, followed by that limit |
 | caps that are rounded down | no: a rounded cap is an ordinary cap | |
+
+## What the fixes of 0.5.0 cost the main job
+
+Release 0.4.0 and commit 2418d3ae ran alternately, three times each, on one otherwise idle machine of 32 cores. The job had 48,000 operations a second, half of the keys, 76 s, and an outage of 40 s. Each run had a new seed.
+
+| | 0.4.0 | 2418d3ae |
+| --- | --- | --- |
+| operations per server CPU second | 11,994, 11,440, 10,703 | 12,067, 10,361, 10,862 |
+| inside the budget | 96.4, 96.6, 96.4% | 97.1, 95.9, 96.7% |
+| convergence | 3.9, 3.8, 4.2 s | 3.8, 4.3, 3.9 s |
+| violations, avoidable refusals | 0, 0 | 0, 0 |
+
+The median is 5% lower, and inside the range of 0.4.0, so these runs show no cost. The checkout workload was not compared.
