@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.causalkv.backup.source.BackupService;
 import io.causalkv.cluster.NodePorts;
 import io.causalkv.monitoring.MonitoringService;
-import io.causalkv.protocol.recovery.ConflictingDiskException;
+import io.causalkv.protocol.node.ConflictingDiskException;
 import io.causalkv.server.NodeServer;
 import io.causalkv.server.SalvageServer;
 import io.causalkv.server.config.NodeConfig;

@@ -1,6 +1,6 @@
 package io.causalkv.server;
 
-import io.causalkv.protocol.recovery.ConflictingDiskException;
+import io.causalkv.protocol.node.ConflictingDiskException;
 import io.causalkv.server.config.NodeConfig;
 import java.io.IOException;
 import java.util.List;

@@ -11,7 +11,7 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.MergeReply;
 import io.causalkv.protocol.message.MergeRequest;
 import io.causalkv.protocol.model.Watermarks;
-import io.causalkv.protocol.recovery.ConflictingDiskException;
+import io.causalkv.protocol.node.ConflictingDiskException;
 import io.causalkv.server.admin.NodeSource;
 import io.causalkv.server.config.HostStateConfig;
 import io.causalkv.storage.io.Disk;

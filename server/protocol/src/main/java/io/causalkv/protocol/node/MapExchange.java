@@ -6,7 +6,6 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.PeerMessage;
-import io.causalkv.protocol.recovery.ConflictingDiskException;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,7 @@ package io.causalkv.protocol.recovery;
 
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.protocol.model.ShardLoss;
+import io.causalkv.protocol.node.ConflictingDiskException;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.Replica;
 import java.time.Instant;

@@ -20,7 +20,7 @@ import io.causalkv.protocol.message.MergeRequest;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.GapTable;
 import io.causalkv.protocol.model.Watermarks;
-import io.causalkv.protocol.recovery.ConflictingDiskException;
+import io.causalkv.protocol.node.ConflictingDiskException;
 import io.causalkv.simulator.host.ClusterObserver;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.SimulatedOperator;
