@@ -18,3 +18,5 @@ A message that tells each client which requests have not run would need no timer
 **Tests** `TransactionFailoverTest`, `DrainTimerTest`, `TransactionServiceTest.causesNoElectionWhileItFinishesItsDecisions`, and transactions in `RollingRestartTest.failsNoRequest`.
 
 **Cost** The graceful stop of such a node takes at least 3 s instead of 0.5 s. Clients of release 0.4.0 keep the first cause.
+
+The hedging of calls with a receipt [was undone](hedged_calls_fail_at_failover.md).

@@ -15,7 +15,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 
 /**
- * Runs a transaction for a session. An attempt that may have run is repeated, or hedged, only if the transaction
+ * Runs a transaction for a session. It is never hedged. An attempt that may have run is repeated only if the transaction
  * has a receipt or changes nothing. From feature level 6, each attempt that writes has a deadline, and a failure is reported only once
  * no attempt can start to run any more.
  */
@@ -74,10 +74,10 @@ final class TransactionOperation extends Operation {
         return session.getContext().getEpoch();
     }
 
-    /** The slower attempt can arrive after the call has returned and its receipt is gone. Only the call's start then stops it. */
+    /** Hedged calls failed where repeated ones succeed: see journal/bugs/hedged_calls_fail_at_failover.md. */
     @Override
     boolean allowsHedging() {
-        return transaction.isReadOnly() || bounds.callStartMicros() != 0;
+        return false;
     }
 
     @Override

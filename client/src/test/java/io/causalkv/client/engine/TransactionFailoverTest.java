@@ -2,14 +2,12 @@ package io.causalkv.client.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.transaction.Receipt;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.transaction.TransactionOutcome;
-import io.causalkv.core.wire.AttemptBounds;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.List;
@@ -44,33 +42,6 @@ class TransactionFailoverTest extends EngineFixture {
     }
 
     @Test
-    void hedgesACallWithAReceiptUnderTheStartOfItsFirstAttempt() {
-        restartEngine(CONFIG.withRebindEnabled(false));
-        cluster.nodes.get(0).extraDelayMicros = 10_000_000;
-
-        Outcome<TransactionOutcome> outcome = runTransaction(WITH_RECEIPT);
-
-        assertThat(outcome.getResult()).isEqualTo(APPLIED);
-        assertThat(outcome.latencyMicros).isLessThan(1_000_000);
-        long startMicros = listBounds().get(0).callStartMicros();
-        assertThat(listBounds()).extracting(AttemptBounds::callStartMicros).containsExactly(startMicros, startMicros);
-    }
-
-    @Test
-    void reportsAFailureOnlyAfterTheDeadlinesOfOverlappingAttempts() {
-        restartEngine(CONFIG.withRebindEnabled(false).withTimeoutMicros(10_000_000));
-        cluster.nodes.get(0).extraDelayMicros = 10_000_000;
-        cluster.refuseRequests(1, ErrorCode.WRITE_ABORTED);
-        cluster.refuseRequests(2, ErrorCode.BATCH_TOO_LARGE);
-
-        assertThat(runTransaction(WITH_RECEIPT).getFailure().isIndeterminate()).isTrue();
-
-        assertThat(listBounds().subList(0, 2))
-                .extracting(AttemptBounds::deadlineMicros)
-                .allMatch(deadline -> deadline <= cluster.getClusterTime() && deadline <= session.getVersionFloor());
-    }
-
-    @Test
     void hedgesNoCallWithoutAReceipt() {
         cluster.nodes.get(0).extraDelayMicros = 10_000_000;
 
@@ -80,8 +51,7 @@ class TransactionFailoverTest extends EngineFixture {
     }
 
     @Test
-    void hedgesNoWriteBelowFeatureLevel6() {
-        cluster.map = cluster.map.withProperties(cluster.map.getProperties().withFeatureLevel(5));
+    void hedgesNoCallWithAReceipt() {
         restartEngine(CONFIG.withRebindEnabled(false));
         cluster.nodes.get(0).extraDelayMicros = 1_500_000;
 
@@ -92,11 +62,5 @@ class TransactionFailoverTest extends EngineFixture {
 
     private Outcome<TransactionOutcome> runTransaction(Transaction transaction) {
         return cluster.runOperation(callback -> engine.runTransaction(session, transaction, callback));
-    }
-
-    private List<AttemptBounds> listBounds() {
-        return cluster.listRequests(Request.Transact.class).stream()
-                .map(Request.Transact::bounds)
-                .toList();
     }
 }

@@ -1,0 +1,8 @@
+# Hedged calls with a receipt failed when their leader became unreachable
+
+- **Found by:** the rerun of an independent tester's (a model's) script.
+- **How it showed:** All packets to a leader's port were dropped while 20 calls with receipts ran. None succeeded, in three runs: each failed as indeterminate with `UNREACHABLE`. Without hedging all 20 succeeded (one run).
+- **Cause:** The hedging of da640c7f, which no release had. How it ends the calls was not traced.
+- **Fix:** It is undone: no transaction is hedged. The bookkeeping for overlapping attempts stays for the next try.
+- **Cost:** The older bug is open again: such a call can wait 3 s for a leader whose failure its idle client has missed.
+- **Test:** `TransactionFailoverTest.hedgesNoCallWithAReceipt`, which only shows that there is no hedge.
