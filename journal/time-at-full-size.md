@@ -131,3 +131,8 @@ All catch-up work is 7 to 10% of a survivor's loop, so delaying it alone would r
 The check of one history took 20 to 25 minutes on one core of the collector, with 32 GB of memory and 10 GB of swap.
 
 Not measured: the highest rate that these machines carry through the heal, other seeds, and 0.4.0 on the same machines.
+
+## The next question
+
+Do cheaper gap checks and the scheduling of background work carry the full size through the heal, and what limits it then? Release 0.4.0 alternates with the new code on the same machines.
+One machine cannot answer that: the cost of the gaps grew with the number of rebooted nodes, and one survivor's collapse was seen only at this size.
