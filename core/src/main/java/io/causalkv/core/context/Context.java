@@ -110,6 +110,30 @@ public final class Context {
         return getLimit(origin) < timestamp;
     }
 
+    /** Returns the lowest limit of any origin. */
+    public long getMinLimit() {
+        return caps.length == 0 ? timestamp : caps[0].position();
+    }
+
+    /** Returns whether each of {@code origins} has a cap. Allocates nothing. */
+    public boolean hasCapsFor(NodeSet origins) {
+        return areCoveredByCaps(origins, caps.length);
+    }
+
+    /** Returns whether each of {@code origins} is in one of the lowest {@code capCount} caps. */
+    private boolean areCoveredByCaps(NodeSet origins, int capCount) {
+        for (int wordIndex = 0; wordIndex < origins.getWordCount(); wordIndex++) {
+            long uncapped = origins.getWord(wordIndex);
+            for (int index = 0; index < capCount && uncapped != 0; index++) {
+                uncapped &= ~caps[index].origins().getWord(wordIndex);
+            }
+            if (uncapped != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public NodeSet getCappedOrigins() {
         NodeSet origins = NodeSet.EMPTY;
         for (Cap cap : caps) {
@@ -167,17 +191,11 @@ public final class Context {
         if (timestamp <= cap.position()) {
             return false;
         }
-        // Nearly always both contexts took this cap from the same frontier.
-        for (Cap own : caps) {
-            if (own.position() == cap.position() && own.origins().containsAll(cap.origins())) {
-                return false;
-            }
+        int capCount = 0;
+        while (capCount < caps.length && caps[capCount].position() <= cap.position()) {
+            capCount++;
         }
-        NodeSet uncapped = cap.origins();
-        for (int index = 0; index < caps.length && caps[index].position() <= cap.position(); index++) {
-            uncapped = uncapped.subtract(caps[index].origins());
-        }
-        return !uncapped.isEmpty();
+        return !areCoveredByCaps(cap.origins(), capCount);
     }
 
     /** Returns the smallest context that covers both operands; this instance if it already does. */
@@ -222,14 +240,16 @@ public final class Context {
     }
 
     public Context removeDotsIf(Predicate<Dot> condition) {
-        return dots.length == 0
+        Dot[] kept = dots.length == 0 ? NO_DOTS : new Dot[dots.length];
+        int keptCount = 0;
+        for (Dot dot : dots) {
+            if (!condition.test(dot)) {
+                kept[keptCount++] = dot;
+            }
+        }
+        return keptCount == dots.length
                 ? this
-                : new Context(
-                        epoch,
-                        timestamp,
-                        caps,
-                        Arrays.stream(dots).filter(condition.negate()).toArray(Dot[]::new),
-                        provenance);
+                : new Context(epoch, timestamp, caps, Arrays.copyOf(kept, keptCount), provenance);
     }
 
     /** Returns the epoch and limits, with every limit lowered to at most {@code position}. */
@@ -332,16 +352,23 @@ public final class Context {
 
     /** Recognizes the caps of a decoded context, of which there is one for each request during an outage. */
     private static boolean areNormalized(long timestamp, Cap[] caps) {
-        NodeSet capped = NodeSet.EMPTY;
+        int wordCount = 0;
         for (int index = 0; index < caps.length; index++) {
-            boolean isLast = index == caps.length - 1;
-            NodeSet origins = caps[index].origins();
-            if (caps[index].position() >= (isLast ? timestamp : caps[index + 1].position())
-                    || origins.isEmpty()
-                    || origins.intersects(capped)) {
+            if (caps[index].position() >= (index == caps.length - 1 ? timestamp : caps[index + 1].position())
+                    || caps[index].origins().isEmpty()) {
                 return false;
             }
-            capped = isLast ? capped : capped.uniteWith(origins);
+            wordCount = Math.max(wordCount, caps[index].origins().getWordCount());
+        }
+        for (int wordIndex = 0; wordIndex < wordCount && caps.length > 1; wordIndex++) {
+            long capped = 0;
+            for (Cap cap : caps) {
+                long word = cap.origins().getWord(wordIndex);
+                if ((capped & word) != 0) {
+                    return false;
+                }
+                capped |= word;
+            }
         }
         return true;
     }

@@ -137,7 +137,11 @@ public final class NodeSet {
         return member ? -1 : fromId;
     }
 
-    private long getWord(int index) {
+    int getWordCount() {
+        return words.length;
+    }
+
+    long getWord(int index) {
         return index < words.length ? words[index] : 0;
     }
 

@@ -84,7 +84,7 @@ public record Provenance(Stamp stamp, List<Operand> operands) {
     /** Returns this provenance with {@link Stamp#OLDEST} in place of each {@link Stamp#NONE}. */
     public Provenance replaceMissingStamps() {
         if (operands.isEmpty()) {
-            return of(replaceMissingStamp(stamp));
+            return stamp.equals(Stamp.NONE) ? of(Stamp.OLDEST) : this;
         }
         return of(
                 replaceMissingStamp(stamp),

@@ -70,6 +70,14 @@ class ContextTest {
     }
 
     @Property
+    void findsTheLowestLimitAndTheCappedOrigins(@ForAll("contexts") Context left, @ForAll("contexts") Context right) {
+        assertThat(left.getMinLimit())
+                .isEqualTo(ORIGINS.stream().mapToLong(left::getLimit).min().orElseThrow());
+        assertThat(left.hasCapsFor(right.getCappedOrigins()))
+                .isEqualTo(right.getCappedOrigins().stream().allMatch(left::hasCap));
+    }
+
+    @Property
     void truncationLowersEveryLimit(
             @ForAll("contexts") Context context, @ForAll @LongRange(max = MAX_POSITION) long position) {
         Context truncated = context.truncateAt(position);

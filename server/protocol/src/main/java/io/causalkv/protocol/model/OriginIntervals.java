@@ -52,7 +52,9 @@ final class OriginIntervals {
 
     /** Returns whether the limit of some origin in {@code context} is inside an interval of that origin. */
     boolean containsLimitOf(Context context) {
-        if (positions.length == 0) {
+        if (positions.length == 0
+                || context.getTimestamp() < positions[0]
+                || context.getMinLimit() >= positions[positions.length - 1]) {
             return false;
         }
         for (int index = 0; index < context.getCapCount(); index++) {
@@ -61,8 +63,7 @@ final class OriginIntervals {
                 return true;
             }
         }
-        NodeSet origins = findOrigins(context.getTimestamp());
-        return !origins.isEmpty() && !context.getCappedOrigins().containsAll(origins);
+        return !context.hasCapsFor(findOrigins(context.getTimestamp()));
     }
 
     private NodeSet findOrigins(long limit) {

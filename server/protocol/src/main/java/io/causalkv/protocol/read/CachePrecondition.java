@@ -24,7 +24,7 @@ final class CachePrecondition {
         UnverifiedLimits unverified = state.getGaps().getUnverifiedLimits();
         int shardId = replica.getShard().id();
         return !unverified.isPassedBy(result)
-                && !unverified.affectsShard(gapShardId -> state.getMap().isDescendant(shardId, gapShardId))
+                && !unverified.affectsShard(state.getMap(), shardId)
                 && !(replica.hasGap()
                         && replica.getStreams().stream()
                                 .flatMap(stream -> stream.getGaps().stream())

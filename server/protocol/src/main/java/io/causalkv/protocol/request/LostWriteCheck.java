@@ -116,19 +116,28 @@ final class LostWriteCheck {
         if (unverified.mayContainLimit(context) || (!isCurrent && mayHaveSkippedOperand(unverified))) {
             return skipped;
         }
-        long maxEnd = skipped.getLast().range().end();
-        return context.getDotCount() == 0 || context.getDot(0).position() >= maxEnd
-                ? List.of()
-                : context.getDots().stream()
-                        .filter(dot -> dot.position() < maxEnd)
-                        .map(Dot::origin)
-                        .distinct()
-                        .flatMap(origin -> gaps.listSkippedRanges(origin).stream())
-                        .toList();
+        for (int index = 0; index < context.getDotCount(); index++) {
+            if (gaps.mayDependOnSkippedRange(context.getDot(index))) {
+                return listRangesOfDots(gaps, skipped.getLast().range().end());
+            }
+        }
+        return List.of();
+    }
+
+    private List<OriginRange> listRangesOfDots(GapTable gaps, long maxEnd) {
+        return context.getDots().stream()
+                .filter(dot -> dot.position() < maxEnd)
+                .map(Dot::origin)
+                .distinct()
+                .flatMap(origin -> gaps.listSkippedRanges(origin).stream())
+                .toList();
     }
 
     /** If a stamp may be from the lost period of a range, that also holds for the later ranges of the same restart. */
     private boolean mayHaveSkippedOperand(UnverifiedLimits unverified) {
+        if (context.getProvenance().operands().isEmpty() && !unverified.hasSkippedRestart()) {
+            return false; // The caller has tested the context's own limits.
+        }
         return context.listOperands().stream()
                 .anyMatch(operand -> unverified.mayContainLimit(operand.limits())
                         || unverified

@@ -27,7 +27,7 @@ class GapTableTest {
 
         assertThat(limits.truncateFrontier(Context.of(0, 100), 15).getLimit(0)).isEqualTo(20);
         assertThat(limits.lowerFrontier(Context.of(0, 15)).getLimit(0)).isEqualTo(10);
-        assertThat(limits.affectsShard(_ -> true)).isFalse();
+        assertThat(limits.getOpenRanges()).isEmpty();
     }
 
     @Test
