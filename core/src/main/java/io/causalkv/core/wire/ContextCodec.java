@@ -16,7 +16,6 @@ import io.causalkv.core.context.Provenance;
 import io.causalkv.core.context.SortKeyDigest;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Locale;
 
 /**
@@ -199,30 +198,13 @@ public final class ContextCodec {
                 : new Dot(origin, position & ~DIGEST_FLAG, input.readLong(), checkDigest(input.readLong()));
     }
 
-    /** Writes the runs of consecutive ids as pairs of length and preceding gap, and then a zero. */
+    /** See {@link NodeSetCodec}. */
     public static void writeNodeSet(ByteBuf output, NodeSet nodes) {
-        int end = 0;
-        for (int start = nodes.findNext(0, true); start >= 0; start = nodes.findNext(end, true)) {
-            int gap = start - end;
-            end = nodes.findNext(start, false);
-            writeVarLong(output, end - start);
-            writeVarLong(output, gap);
-        }
-        output.writeByte(0);
+        NodeSetCodec.writeNodeSet(output, nodes);
     }
 
     public static NodeSet readNodeSet(ByteBuf input) {
-        int length = readVarInt(input, Limits.MAX_NODE_ID + 1);
-        if (length == 0) {
-            return NodeSet.EMPTY;
-        }
-        var bits = new BitSet();
-        for (int end = 0; length > 0; length = readVarInt(input, Limits.MAX_NODE_ID + 1 - end)) {
-            int start = end + readVarInt(input, Limits.MAX_NODE_ID + 1 - end - length);
-            end = start + length;
-            bits.set(start, end);
-        }
-        return NodeSet.copyOf(bits);
+        return NodeSetCodec.readNodeSet(input);
     }
 
     private static long checkDigest(long digest) {
