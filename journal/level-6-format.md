@@ -21,6 +21,7 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | a cached field will expire | the flag 4 of `Value`, which clients of 0.4.0 ignore | the Java client confirms such a value |
 | deadline of a write | the flag 2 of `Write`, and 8 bytes | the time from which a time to live counts |
 | keyspaces of a repository restore | the flag `1 << 13` in a hold's part count, and a list of names. Replies to commands omit it | a restore expires only its own keyspaces' cursors and proofs |
+| cancellation of a repository restore | a digest in its hold, peer message types 16 and 17, and the task `cancel_restore` | [the replicas exchange their rows](bugs/cancelled_restore_leaves_replicas_different.md) before the hold ends |
 | settled position of a directory backup | `format_version` 3 of `manifest.json` | a backup proves only the deletes of writes that it had |
 | repositories with rows of level 6 | `format_version` 2 in the main store's `repository.json.gz`, and `max_feature_level` in an export task | the commands of release 0.4.0 refuse, or are refused |
 | undecided writes in a backup | `has_undecided_writes` in a shard's cursor is true | the shard is scanned again once they are decided |

@@ -23,10 +23,12 @@ whose replica is not initialized therefore carries them. A merge takes them from
 
 A state of a hold without keyspaces adds none in a merge, so replies to commands can omit them, and those of release 0.4.0 still decode. Only an admin of all keyspaces may create such a hold.
 
-A cancelled restore has an end like a finished one. Its replicas may differ, and a feed does not deliver what anti-entropy then repairs, so the manual still says to discard it.
+A cancelled restore has an end like a finished one. From level 6, [its replicas exchange their rows first](bugs/cancelled_restore_leaves_replicas_different.md).
 
 ## Evidence
 
 The scenario `RESTORES` restores a keyspace under faults and topology changes, writes to it under the same faults, wipes two replicas, and merges them with an earlier backup and
 snapshots of volumes, beside feeds and a chain of backups. Without the rule in `KeyMerge`, one of its first two seeds fails. Of 700 seeds, one found the old image and one an open decision
-of the register, which was not traced. With the image's fix, 500 further seeds had no violation. Cancelled restores and feature level 5 have only scripted tests.
+of the register, which was not traced. With the image's fix, 500 further seeds had no violation. Feature level 5 has only scripted tests.
+
+Of 120 seeds with cancellations, 32 cancelled and one failed. That one (101) finishes its restore, and also fails without this change: after damaged blocks at every node, two wipes and two old disks, a join waits for ranges that all replicas lack. It was not traced further.

@@ -1,6 +1,7 @@
 package io.causalkv.protocol;
 
 import io.causalkv.core.map.Member;
+import io.causalkv.protocol.backup.RestoreIngestion;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.merge.MergeService;
 import io.causalkv.protocol.merge.SourceDescriber;
@@ -48,6 +49,7 @@ final class RecoveryCoordinator {
     private final StreamRecovery collector;
     private final AntiEntropy antiEntropy;
     private final MergeService merges;
+    private final RestoreIngestion ingestion;
 
     RecoveryCoordinator(
             LocalNode node,
@@ -75,6 +77,8 @@ final class RecoveryCoordinator {
         collector = new StreamRecovery(node, peers, losses, repair);
         antiEntropy = new AntiEntropy(node);
         merges = new MergeService(new SourceDescriber(node, peers, verifier, losses, repair, catchUp));
+        ingestion = new RestoreIngestion(
+                node, () -> verifier.isVerified() && node.clock().isEstablished());
         node.state().getRowWatchers().addListener(changes::handleMergedRow);
     }
 
@@ -104,6 +108,10 @@ final class RecoveryCoordinator {
 
     MergeService getMergeService() {
         return merges;
+    }
+
+    RestoreIngestion getIngestion() {
+        return ingestion;
     }
 
     CatchUp getCatchUp() {
@@ -139,6 +147,8 @@ final class RecoveryCoordinator {
                 transferSource.handleRequest(replica, senderId, request, repair.getPendingRanges(replica));
             case PeerMessage.DigestRequest request -> antiEntropy.handleRequest(replica, senderId, request);
             case PeerMessage.DigestReply reply -> antiEntropy.handleReply(replica, reply);
+            case PeerMessage.RestoredRows page -> ingestion.handleRows(replica, senderId, page);
+            case PeerMessage.RestoredRowsLogged acknowledgment -> ingestion.handleAcknowledgment(acknowledgment);
             case PeerMessage.TransferChunk chunk -> {
                 TransferEnd end = chunk.end();
                 if (end != null) {
@@ -170,6 +180,7 @@ final class RecoveryCoordinator {
         resumer.resumeStreams();
         catchUp.handleTick();
         repair.handleTick();
+        ingestion.handleTick();
         transferSource.closeObsoleteTransfers();
     }
 

@@ -121,9 +121,13 @@ final class RestoreSimulation {
                 testbed.ledger(),
                 OperationListener.NONE,
                 scenario.workload().keys());
-        events.scheduleAfter(
-                random.nextLong(durationMicros),
-                () -> restore = new SimulatedRestore(cluster, testbed.ledger(), restoredKeys, random.splitSource()));
+        long startDelayMicros = random.nextLong(durationMicros);
+        events.scheduleAfter(startDelayMicros, () -> {
+            restore = new SimulatedRestore(cluster, testbed.ledger(), restoredKeys, random.splitSource());
+            if (startDelayMicros % 3 == 0 && FeatureLevels.hasLevel6(cluster.getMap())) {
+                events.scheduleAfter(startDelayMicros % (2 * SECOND), restore::cancelRestore);
+            }
+        });
         for (int count = 0; count < VOLUME_COUNT; count++) {
             events.scheduleAfter(random.nextLong(durationMicros), this::recordVolume);
         }

@@ -2,15 +2,15 @@ package io.causalkv.backup.task;
 
 import io.causalkv.backup.Futures;
 import io.causalkv.backup.ParallelTasks;
+import io.causalkv.backup.RetryDeadline;
 import io.causalkv.backup.repository.BackupContents.UsedSegment;
 import io.causalkv.backup.repository.DataFile;
 import io.causalkv.backup.repository.Repository;
 import io.causalkv.backup.repository.SegmentReader;
 import io.causalkv.core.Key;
-import io.causalkv.core.Locator;
-import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.backup.IngestionScope;
+import io.causalkv.protocol.backup.RestoredRowSender;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.model.Entry;
 import io.causalkv.protocol.model.HeldEntry;
@@ -21,15 +21,18 @@ import io.causalkv.storage.table.TableFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +44,14 @@ import org.jspecify.annotations.Nullable;
 final class IngestTask {
     private static final int MAX_CONCURRENT_FILES = 3;
     private static final int PAGE_BYTES = 1 << 20;
+    private static final Duration SENDER_POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration SENDER_STALL_TIMEOUT = Duration.ofSeconds(30);
 
     /** The files that the replicas of {@code scope} have, under the random name {@code id}. */
     private record Progress(long id, String holdName, IngestionScope scope, Set<String> fileNames) {}
 
     private final NodeContext node;
+    private final Map<Path, CompletableFuture<?>> ingestionsByFile = new ConcurrentHashMap<>();
     private @Nullable Progress lastProgress;
 
     IngestTask(NodeContext node) {
@@ -57,11 +63,7 @@ final class IngestTask {
             repository.checkMainStore(spec.target().repositoryId());
         }
         Set<String> keyspaces = spec.keyspaces();
-        LocatorSet locators = keyspaces.stream()
-                .mapToInt(Locator::computeTag)
-                .mapToObj(tag -> LocatorRanges.between(Locator.of(tag, 0, 0), Locator.of(tag + 1, 0, 0) - 1))
-                .reduce(LocatorRanges::uniteWith)
-                .orElse(LocatorRanges.FULL);
+        LocatorSet locators = IngestionScope.findKeyspaceRanges(keyspaces);
         List<HeldEntry> entries =
                 LoopCalls.callProtocol(node, (protocol, done) -> done.accept(protocol.listUnsettled()));
         for (HeldEntry held : HeldEntry.splitBatches(entries)) {
@@ -108,6 +110,17 @@ final class IngestTask {
         return TaskResult.ofNumber(progress.id);
     }
 
+    TaskResult cancelRestore(TaskSpec.Cancel spec) throws IOException {
+        if (spec.sendsRows()) {
+            sendRowsToPeers(spec.holdName());
+        }
+        Progress progress = LoopCalls.callProtocol(
+                node,
+                (protocol, done) -> done.accept(updateProgress(
+                        spec.holdName(), spec.epoch(), protocol.getIngestion().getCancellationScope(spec.holdName()))));
+        return TaskResult.ofNumber(progress.id);
+    }
+
     private static void checkKeyIsOutside(Key key, Set<String> keyspaces) {
         if (keyspaces.isEmpty() || keyspaces.contains(key.getKeyspace())) {
             throw new IllegalArgumentException((keyspaces.isEmpty() ? "the cluster" : "the keyspace")
@@ -117,21 +130,66 @@ final class IngestTask {
 
     private Progress findProgress(TaskSpec.Ingest spec) throws IOException {
         return LoopCalls.callProtocol(node, (protocol, done) -> {
-            IngestionScope scope = protocol.getExports().getIngestionScope(spec.holdName(), spec.cutPosition());
-            if (scope.epoch() != spec.epoch()) {
-                throw new IllegalStateException("its map has epoch " + scope.epoch() + "; expected " + spec.epoch());
-            }
-            // A purge that is already scheduled may not know the restore's hold.
-            node.getStore().revokePurgePolicy();
-            if (lastProgress == null
-                    || !lastProgress.holdName.equals(spec.holdName())
-                    || !scope.hasSameReplicas(lastProgress.scope)) {
-                lastProgress = new Progress(
-                        ThreadLocalRandom.current().nextLong(), spec.holdName(), scope, ConcurrentHashMap.newKeySet());
-            }
-            Progress progress = lastProgress;
-            protocol.getExports().prepareIngestion(scope, spec.cutPosition(), () -> done.accept(progress));
+            IngestionScope scope = protocol.getIngestion().getIngestionScope(spec.holdName(), spec.cutPosition());
+            Progress progress = updateProgress(spec.holdName(), spec.epoch(), scope);
+            protocol.getIngestion().prepareIngestion(scope, spec.cutPosition(), () -> done.accept(progress));
         });
+    }
+
+    /** Runs on the event loop. */
+    private Progress updateProgress(String holdName, int epoch, IngestionScope scope) {
+        if (scope.epoch() != epoch) {
+            throw new IllegalStateException("its map has epoch " + scope.epoch() + "; expected " + epoch);
+        }
+        // A purge that is already scheduled may not know the restore's hold.
+        node.getStore().revokePurgePolicy();
+        if (lastProgress == null
+                || !lastProgress.holdName.equals(holdName)
+                || !scope.hasSameReplicas(lastProgress.scope)) {
+            lastProgress = new Progress(
+                    ThreadLocalRandom.current().nextLong(), holdName, scope, ConcurrentHashMap.newKeySet());
+        }
+        return lastProgress;
+    }
+
+    private void sendRowsToPeers(String holdName) throws IOException {
+        // The store may still be adding a file from before the cancellation.
+        Futures.waitForResult(LoopCalls.composeCall(node, protocol -> {
+            protocol.getIngestion().checkCancelling(holdName);
+            return CompletableFuture.allOf(ingestionsByFile.values().toArray(CompletableFuture<?>[]::new))
+                    .handle((_, _) -> true);
+        }));
+        RestoredRowSender sender = LoopCalls.callProtocol(
+                node, (protocol, done) -> done.accept(protocol.getIngestion().startSender(holdName)));
+        try {
+            var deadline = new RetryDeadline(SENDER_STALL_TIMEOUT);
+            var rowCount = new AtomicLong();
+            while (!LoopCalls.<Boolean>callProtocol(
+                    node, (_, done) -> done.accept(checkSender(sender, rowCount, deadline)))) {
+                Futures.sleep(SENDER_POLL_INTERVAL);
+            }
+        } finally {
+            node.getEventLoop().execute(sender::close);
+        }
+    }
+
+    /** Returns whether {@code sender} has finished, and throws if it has failed. {@code rowCount} is that of the previous call. */
+    private static boolean checkSender(RestoredRowSender sender, AtomicLong rowCount, RetryDeadline deadline) {
+        if (sender.isFinished()) {
+            return true;
+        }
+        if (sender.isClosed()) {
+            throw new IllegalStateException("its replicas have changed during the cancellation");
+        }
+        if (rowCount.getAndSet(sender.getReadRowCount()) < sender.getReadRowCount()) {
+            deadline.recordProgress();
+        }
+        deadline.recordFailure(System.nanoTime());
+        if (deadline.hasPassed(System.nanoTime())) {
+            throw new IllegalStateException("the nodes " + sender.listAwaitedPeerIds()
+                    + " have not logged its rows; they may be unreachable, or their disks nearly full");
+        }
+        return false;
     }
 
     /** Returns the number of rows that it has read. */
@@ -156,12 +214,17 @@ final class IngestTask {
                                         || used.includesKey(key, Objects.requireNonNull(spec.backupMap()))));
         if (copy != null) {
             // The store may move the file until the result is complete, even if this thread is interrupted.
-            Futures.waitForResult(
-                    runInScope(spec, progress, () -> node.getStore().ingestRangeFile(copy))
-                            .whenCompleteAsync((_, _) -> copy.toFile().delete(), Thread::startVirtualThread));
+            Futures.waitForResult(runInScope(spec, progress, () -> startIngestion(copy))
+                    .whenCompleteAsync((_, _) -> copy.toFile().delete(), Thread::startVirtualThread));
         }
         progress.fileNames.add(file.name());
         return file.contents().rowCount();
+    }
+
+    private CompletableFuture<?> startIngestion(Path file) {
+        CompletableFuture<?> ingestion = node.getStore().ingestRangeFile(file);
+        ingestionsByFile.put(file, ingestion);
+        return ingestion.whenComplete((_, _) -> ingestionsByFile.remove(file));
     }
 
     /** Returns null if no row is selected. */
@@ -189,7 +252,7 @@ final class IngestTask {
     private <T> CompletableFuture<T> runInScope(
             TaskSpec.Ingest spec, Progress progress, Supplier<CompletableFuture<T>> action) {
         return LoopCalls.composeCall(node, protocol -> {
-            if (!protocol.getExports()
+            if (!protocol.getIngestion()
                     .getIngestionScope(spec.holdName(), spec.cutPosition())
                     .hasSameReplicas(progress.scope)) {
                 throw new IllegalStateException("its replicas have changed during the restore");

@@ -136,6 +136,7 @@ public final class TaskCommand implements Closeable {
             }
             case TaskSpec.CheckEmpty check -> ingestions.checkEmpty(check);
             case TaskSpec.Ingest ingest -> ingestions.ingestSegments(ingest, task);
+            case TaskSpec.Cancel cancel -> ingestions.cancelRestore(cancel);
         };
     }
 

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = TaskSpec.Export.class, name = "export"),
     @JsonSubTypes.Type(value = TaskSpec.Verify.class, name = "verify"),
     @JsonSubTypes.Type(value = TaskSpec.CheckEmpty.class, name = "check_empty"),
-    @JsonSubTypes.Type(value = TaskSpec.Ingest.class, name = "ingest")
+    @JsonSubTypes.Type(value = TaskSpec.Ingest.class, name = "ingest"),
+    @JsonSubTypes.Type(value = TaskSpec.Cancel.class, name = "cancel_restore")
 })
 public sealed interface TaskSpec {
     /** A repository, and the id that a node must find there. */
@@ -74,4 +75,7 @@ public sealed interface TaskSpec {
             Set<String> keyspaces,
             long maxRowsPerSecond)
             implements TaskSpec {}
+
+    /** If {@code sendsRows}, sends the node's rows of a restore to its peers. The result's number is that of {@link Ingest}. */
+    record Cancel(String holdName, int epoch, boolean sendsRows) implements TaskSpec {}
 }

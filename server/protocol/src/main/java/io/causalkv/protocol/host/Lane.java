@@ -20,6 +20,7 @@ public enum Lane {
         }
         return content instanceof PeerMessage.TransferChunk
                         || content instanceof PeerMessage.RangeRequest
+                        || content instanceof PeerMessage.RestoredRows
                         || content instanceof PeerMessage.ForwardingMessage
                 ? TRANSFER
                 : REPLICATION;

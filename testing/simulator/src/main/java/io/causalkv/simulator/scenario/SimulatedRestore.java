@@ -8,6 +8,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.backup.IngestionScope;
+import io.causalkv.protocol.backup.RestoredRowSender;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.simulator.host.SimulatedCluster;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public final class SimulatedRestore {
     private enum Phase {
         PUBLISHING,
         INGESTING,
+        CANCELLING,
         ENDING,
         ENDED
     }
@@ -53,6 +56,8 @@ public final class SimulatedRestore {
     private final List<List<Row>> files =
             Stream.<List<Row>>generate(ArrayList::new).limit(FILE_COUNT).toList();
     private final Map<SimulatedNode, NodeProgress> progressByNode = new HashMap<>();
+    private final Map<SimulatedNode, IngestionScope> cancellationScopesByNode = new HashMap<>();
+    private final Map<SimulatedNode, RestoredRowSender> sendersByNode = new HashMap<>();
     private PurgeHold hold;
     private Phase phase = Phase.PUBLISHING;
     private String problem = "no node has the hold";
@@ -87,8 +92,18 @@ public final class SimulatedRestore {
         isSuspended = value;
     }
 
-    /** Ends the hold, as {@code imports cancel} does. */
+    /** Follows the steps of {@code imports cancel}, unless all nodes have ingested their files. */
     public void cancelRestore() {
+        if (!FeatureLevels.hasLevel6(cluster.getMap())) {
+            endHold();
+        } else if (phase.compareTo(Phase.CANCELLING) < 0) {
+            hold = hold.withCancelling();
+            phase = Phase.CANCELLING;
+        }
+    }
+
+    /** Ends the hold at once, as {@code imports cancel} of release 0.4.0 does. */
+    public void endHold() {
         hold = hold.withEnd(0);
         phase = Phase.ENDING;
     }
@@ -105,6 +120,7 @@ public final class SimulatedRestore {
                 phase = listKnownHolds().isEmpty() ? Phase.PUBLISHING : Phase.INGESTING;
             }
             case INGESTING -> ingestOnAllNodes();
+            case CANCELLING -> exchangeRows();
             case ENDING -> {
                 hold = listKnownHolds().stream().reduce(hold, PurgeHold::mergeWith);
                 sendHold();
@@ -161,6 +177,45 @@ public final class SimulatedRestore {
         }
     }
 
+    private void exchangeRows() {
+        sendHold();
+        List<SimulatedNode> nodes = listParticipants();
+        if (!nodes.stream().allMatch(this::hasCancellationScope)) {
+            sendersByNode.clear();
+            cancellationScopesByNode.clear();
+            nodes.forEach(node -> cancellationScopesByNode.computeIfAbsent(node, this::findCancellationScope));
+            return;
+        }
+        sendersByNode.values().removeIf(sender -> sender.isClosed() && !sender.isFinished());
+        if (sendersByNode.size() == nodes.size()
+                && sendersByNode.values().stream().allMatch(RestoredRowSender::isFinished)) {
+            environment.counters().incrementSum("restore.cancelled");
+            endHold();
+            return;
+        }
+        problem = "a node has not sent its rows";
+        for (SimulatedNode node : nodes) {
+            node.runAction(protocol -> {
+                PurgeHold known = protocol.getPurgeHolds().findHold(hold.name());
+                if (!sendersByNode.containsKey(node) && known != null && known.isCancelling()) {
+                    sendersByNode.put(node, protocol.getIngestion().startSender(hold.name()));
+                }
+            });
+        }
+    }
+
+    private boolean hasCancellationScope(SimulatedNode node) {
+        IngestionScope first = cancellationScopesByNode.get(node);
+        IngestionScope current = findCancellationScope(node);
+        return first != null && current != null && current.epoch() == first.epoch() && current.hasSameReplicas(first);
+    }
+
+    private @Nullable IngestionScope findCancellationScope(SimulatedNode node) {
+        return node.isRunning()
+                ? findScope(() -> node.getProtocol().getIngestion().getCancellationScope(hold.name()))
+                : null;
+    }
+
     private boolean hasAllFiles(SimulatedNode node) {
         NodeProgress progress = progressByNode.get(node);
         return node.isRunning()
@@ -179,7 +234,7 @@ public final class SimulatedRestore {
                 (_, last) -> last != null && scope.hasSameReplicas(last.scope)
                         ? last
                         : new NodeProgress(scope, new ArrayDeque<>(random.drawSample(files, FILE_COUNT))));
-        protocol.getExports().prepareIngestion(scope, cutPosition, () -> {
+        protocol.getIngestion().prepareIngestion(scope, cutPosition, () -> {
             if (isCurrent(progress, protocol) && !progress.files.isEmpty()) {
                 List<Row> rows = progress.files.remove().stream()
                         .filter(row ->
@@ -198,8 +253,12 @@ public final class SimulatedRestore {
     }
 
     private @Nullable IngestionScope findScope(ProtocolNode protocol) {
+        return findScope(() -> protocol.getIngestion().getIngestionScope(hold.name(), cutPosition));
+    }
+
+    private @Nullable IngestionScope findScope(Supplier<IngestionScope> scopeSupplier) {
         try {
-            IngestionScope scope = protocol.getExports().getIngestionScope(hold.name(), cutPosition);
+            IngestionScope scope = scopeSupplier.get();
             return scope.epoch() == cluster.getMap().getEpoch() ? scope : null;
         } catch (IllegalStateException e) {
             problem = "a node cannot ingest, because " + e.getMessage();

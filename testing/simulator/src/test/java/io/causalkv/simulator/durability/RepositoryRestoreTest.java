@@ -125,9 +125,12 @@ class RepositoryRestoreTest {
         assertThat(readChanges(1, OTHER_KEY, otherCursor)).isInstanceOf(Reply.Changes.class);
     }
 
+    /** The command line of release 0.4.0 ends the hold without an exchange of rows. */
     @Test
     void expiresTheCursorsFromBeforeTheRepairOfACancelledRestore() {
-        cancelRestoreThatOnlyNode2HasIngested();
+        SimulatedRestore restore = startRestoreThatOnlyNode2HasIngested();
+        restore.endHold();
+        finishRestore(restore);
         ShardCursor cursor = openCursor(RESTORED_KEY);
 
         cluster.runUntil(() -> !listRestoredValues(0).isEmpty(), 300 * SECOND);
@@ -138,10 +141,22 @@ class RepositoryRestoreTest {
         }
     }
 
-    /** A known issue. With a fix, the second get finds the value or is refused. */
-    @Test
-    void isExpectedToFailToKeepReadsMonotonicAfterACancelledRestore() {
-        cancelRestoreThatOnlyNode2HasIngested();
+    /** The wiped node has acknowledged the row, and may copy its replica from the node that lacks it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsReadsMonotonicAfterACancelledRestore(boolean hasFaults) {
+        SimulatedRestore restore = startRestoreThatOnlyNode2HasIngested();
+        restore.cancelRestore();
+        if (hasFaults) {
+            cluster.injectFault(
+                    Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.INBOUND)
+                            .restrictToType(PeerMessage.RestoredRows.class),
+                    5 * SECOND,
+                    1);
+            cluster.runUntil(() -> !listRestoredValues(0).isEmpty(), 4 * SECOND);
+            cluster.injectFault(NodeAction.WIPE, MILLISECOND, 0);
+        }
+        finishRestore(restore);
 
         var first = (Reply.Value)
                 cluster.sendRequest(2, new Request.Get(0, RESTORED_KEY, Context.EMPTY, Request.ReadMode.LATEST, false));
@@ -149,7 +164,9 @@ class RepositoryRestoreTest {
                 0, new Request.Get(0, RESTORED_KEY, first.context(), Request.ReadMode.LATEST, false));
 
         assertThat(first.value()).isNotNull();
-        assertThat(second.value()).isNull();
+        assertThat(second.value()).isEqualTo(first.value());
+        assertThat(listRestoredValues(1)).hasSize(1);
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
     }
 
     @Test
@@ -227,7 +244,7 @@ class RepositoryRestoreTest {
         ProtocolNode protocol = cluster.getNode(1).getProtocol();
         cluster.getNode(1).runAction(_ -> protocol.getPurgeHolds().mergeHold(hold));
         cluster.runFor(100 * MILLISECOND);
-        ThrowingCallable getScope = () -> protocol.getExports().getIngestionScope(hold.name(), 0);
+        ThrowingCallable getScope = () -> protocol.getIngestion().getIngestionScope(hold.name(), 0);
 
         cluster.getCluster().commitMap(next);
         cluster.getNode(1).runAction(_ -> protocol.installMap(next));
@@ -282,7 +299,7 @@ class RepositoryRestoreTest {
                 cluster.testbed.environment().random().splitSource());
     }
 
-    private void cancelRestoreThatOnlyNode2HasIngested() {
+    private SimulatedRestore startRestoreThatOnlyNode2HasIngested() {
         startCluster(6, 3600);
         long timestamp = cluster.getCluster().getClusterTimeMicros() - 3600 * SECOND;
         SimulatedRestore restore = startRestore();
@@ -293,8 +310,7 @@ class RepositoryRestoreTest {
                 .addRestoredWrite(RESTORED_KEY, false, new Version(timestamp, 0), timestamp + 1);
         cluster.getNode(2).ingestRows(List.of(row));
         cluster.testbed.ledger().recordIngestion(cluster.getNode(2), row);
-        restore.cancelRestore();
-        finishRestore(restore);
+        return restore;
     }
 
     private void finishRestore(SimulatedRestore restore) {
