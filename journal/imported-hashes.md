@@ -32,8 +32,32 @@ All but the chosen one were rejected on paper.
 | a transaction sets the expiry | V4 refuses it for the import's first minute, it needs all replicas but one, and its result would not lose to later writes |
 | the file's expiry applies only to a hash without other fields | A put during a migration would make the imported fields of a session permanent |
 | a header masks a range of times | A new format for every reader. A header would need one range for each import |
-| an export repeats the hash's expiry in each field's line | Would fix [split hashes](bugs/split_expired_hash_joins_newer_hash.md), but only in new files, which release 0.4.0 could not import |
+| an export repeats the hash's expiry in each field's line | Added later, for [split hashes](bugs/split_expired_hash_joins_newer_hash.md) |
 | **the origin derives the header** | No new format, and it works for existing exports |
+
+## Emptied hashes
+
+An expiry ends when its hash is empty, so the file's expiry applies only if the hash has had a field ever since the start. The rows keep no history:
+`HDEL a`, `HSET a` leaves the same as `HSET a`. A **witness**, a live field that is unchanged since the start, is a proof. Without a proof the import refuses.
+
+| step | who | what |
+| --- | --- | --- |
+| 1 | `HeaderWriter` | writes a slice's fields, and then its headers |
+| 2 | the origin | writes a provisional header beside a witness, or into an empty hash, whose next put ends it. It replaces an older pending expiry for good, since a put into the emptied hash would have ended that one |
+| 3 | `HeaderWriter` | waits until all nodes show the header, and then until they show the puts that have missed it. It sends the header again, with the hold's highest timestamp |
+| 4 | the origin | confirms it by the same rule, or withdraws it and refuses |
+| any | the origin | refuses a witness, and the header beside one, if a transaction has ended the expiry of the "empty" hash since the start (`EmptiedHashVersions`) |
+
+| option | result, on paper |
+| --- | --- |
+| no witness: leave the hash permanent, silently | wrong for a hash whose fields were only rewritten |
+| each `HDEL` records its time in a reserved row | exact, but every `HDEL` becomes a batch, with a partition dot |
+| a put into a hash that looks empty records that | needs a search for each put, a rule in transactions, and knowledge of the hold, which arrives late |
+| all headers after all fields of the file | hashes outlive their expiry until the import ends, and for ever after a cancellation |
+| only step 2 | a delete and a put within about a second of the header are missed |
+| a late field restores the ended expiry | that expiry may have passed, and would delete later puts |
+| a part's first header waits for the earlier parts | parts could no longer run in any order |
+| an export writes a hash as one line | `split` could not cut it, but the file would not be JSON Lines |
 
 ## Cost
 

@@ -1,11 +1,18 @@
-# An import's expiry deletes a field that was written after its hash was emptied (open for HDEL)
+# An import's expiry deleted a field that was written after its hash was emptied
 
 - **Found by:** an independent tester (a model).
 - **Trigger:** After an import has begun, and before it reaches a hash with an expiry, a session deletes all of the file's fields by `HDEL`, and puts a new one.
-- **Effect:** The imported expiry deletes the new field. With the import first, the empty hash would have lost its expiry.
-- **Cause:** Nothing has written the header, and the origin of the imported header cannot know which fields the file has.
-- **Fixed for `EXPIRE key 0`:** It wrote nothing for an absent key. It now writes the tombstones of a `DEL`, so it takes two round trips, and can be refused in an import's first minute like any write of a transaction.
-- **Rejected on paper:** Importing the header only after one of its fields has survived. `HDEL a`, `HSET a` leaves the same rows as `HSET a` alone, and only the first ends the expiry.
-  An `HDEL` that writes a permanent header if its session sees no other field: a hash of which the file has further fields would never expire.
-- **Fix to try:** A put into a hash that looks empty records that time during an import. The header follows its fields, and is skipped if all of them were deleted before that time. This needs a new row, and an order of the lines.
-- **Tests:** `ImportedHashTest.importedHashLosesToLaterPassedExpiryOfAbsentKey` and `isExpectedToFailToEndImportedExpiryOfHashThatWasEmptiedDuringImport`.
+- **Effect:** The imported expiry deleted the new field. With the import first, the empty hash would have lost its expiry.
+- **Cause:** Nothing has written the header, and the rows do not show whether the hash has been empty.
+- **Fix:** The import [sets an expiry only beside a field that is unchanged since its start](../imported-hashes.md#emptied-hashes), and otherwise fails and lists the hash.
+  `EXPIRE key 0` writes the tombstones of a `DEL` also for an absent key.
+- **Tests:** `ImportedHashTest.refusesExpiryOfHashThatWasEmptiedDuringImport`, `withdrawsExpiryThatPutIntoEmptiedHashHasMissed` and `importedHashLosesToLaterPassedExpiryOfAbsentKey`; `ImportInputTest.setsAllExpiriesButThatOfHashThatWasEmptiedAndListsIt`.
+- **Cost:** The import also refuses the expiry of a hash whose fields were all rewritten and none deleted. It writes each header twice, two waits for the frontier apart.
+
+## What remains
+
+These are reasoned, and have no test.
+
+- A directory restore has one timestamp, and so no confirmation: it misses a delete and a put within about a second of the header. A repository restore has no check.
+- The confirmation misses the writes of another live half, as an `EXPIRE` does.
+- A provisional expiry that passes before its confirmation is not withdrawn, because expired fields would return.

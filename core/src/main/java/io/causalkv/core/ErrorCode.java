@@ -36,7 +36,7 @@ public enum ErrorCode {
     SNAPSHOT_CONTENDED(16, true),
     /** The attempt arrived after the cluster time that it names as its deadline. It had no effect. */
     DEADLINE_PASSED(17, true),
-    /** The write's version conflicts with a committed transaction. The attempt had no effect. */
+    /** The write's version conflicts with a committed transaction, and the attempt had no effect. For an import, a hash's expiry is undetermined. */
     WRITE_CONFLICT(18, true),
     KEY_TOO_LARGE(32, false),
     VALUE_TOO_LARGE(33, false),

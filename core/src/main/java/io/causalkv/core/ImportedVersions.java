@@ -23,6 +23,11 @@ public final class ImportedVersions {
         return new Version(version.timestamp(), (version.id() & ~CHECKSUM_MASK) | computeChecksum(key, value, expiry));
     }
 
+    /** Returns whether the versions differ at most in their checksums. */
+    public static boolean hasSameOrdinal(Version first, Version second) {
+        return first.timestamp() == second.timestamp() && ((first.id() ^ second.id()) & ~CHECKSUM_MASK) == 0;
+    }
+
     /** Returns whether an import has created {@code version}, as opposed to a session, whose ids are random. */
     public static boolean isImportedVersion(Version version, Key key, byte[] value, long expiry) {
         return (version.id() & CHECKSUM_MASK) == computeChecksum(key, value, expiry);

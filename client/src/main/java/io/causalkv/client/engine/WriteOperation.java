@@ -278,6 +278,10 @@ final class WriteOperation extends Operation {
         }
         if (isConflictAtFixedTime(code)) {
             stopRetries();
+        } else if (isImport && code == ErrorCode.WRITE_CONFLICT) {
+            // The expiry of the item's hash is undetermined, which the origin may find after it has stored the item.
+            mayBeStored = true;
+            stopRetries();
         }
         CompactOperation.compactIfRefused(this, session, code);
     }

@@ -127,6 +127,7 @@ final class PartitionBuffer {
         if (getMask().hasPendingExpiry() && !hasLiveField()) {
             if (stored.hasAllFields()) {
                 removeFieldExpiry();
+                markHeaderAsEmptied();
             } else {
                 needsOtherFields = true;
             }
@@ -266,6 +267,15 @@ final class PartitionBuffer {
         return true;
     }
 
+    private void markHeaderAsEmptied() {
+        if (stored.hasLevel6() && !isSweep) {
+            writes.computeIfPresent(
+                    PartitionHeader.createHeaderKey(rootKey),
+                    (key, header) -> new WriteItem(
+                            key, EmptiedHashVersions.markResult(header.version()), header.value(), header.expiry()));
+        }
+    }
+
     private void removeFieldExpiry() {
         if (getMask().hasPendingExpiry()) {
             writePermanentHeader();
@@ -352,7 +362,8 @@ final class PartitionBuffer {
             retainReceipt(key);
         }
         Versioned previous = findState(key);
-        Version version = SweepVersions.removeMark(assignVersion.apply(computeBase(key, previous)));
+        Version version = EmptiedHashVersions.removeMark(
+                SweepVersions.removeMark(assignVersion.apply(computeBase(key, previous))));
         if (isSweep) {
             version = SweepVersions.markResult(
                     version, previous == null || PartitionHeader.isFieldKey(key) ? null : previous.version());

@@ -4,6 +4,7 @@ import io.causalkv.backup.file.BackupDirectory;
 import io.causalkv.backup.file.Item;
 import io.causalkv.backup.file.Manifest;
 import io.causalkv.backup.file.PrivateFiles;
+import io.causalkv.core.Key;
 import io.causalkv.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -52,17 +53,19 @@ public final class Exporter {
         var knownKeyspaces = new TreeSet<>(listedKeyspaces);
         var clearedHashes = new ClearedHashes(manifest.cutPosition());
         var exportedCount = new AtomicLong();
-        do {
+        Map<Key, Long> largeHashExpiries = Map.of();
+        boolean needsPass = true;
+        while (needsPass) {
             var readCount = new AtomicLong();
             exportedCount.set(0);
             Files.deleteIfExists(temporaryFile);
             try (JsonGenerator generator = JsonLines.createGenerator(PrivateFiles.createFile(temporaryFile))) {
+                var writer = new ExportWriter(generator, ExportWriter.MAX_BUFFERED_BYTES, largeHashExpiries);
                 backup.readItems(manifest, item -> {
                     String keyspace = item.key().getKeyspace();
                     Item exported = keyspaceFilter.test(keyspace) ? clearedHashes.findExportedItem(item) : null;
                     if (exported != null) {
-                        JsonLines.writeLine(
-                                generator, item.key(), Objects.requireNonNull(exported.value()), exported.expiry());
+                        writer.writeItem(item.key(), Objects.requireNonNull(exported.value()), exported.expiry());
                         exportedCount.incrementAndGet();
                     }
                     if (item.value() != null) {
@@ -70,8 +73,11 @@ public final class Exporter {
                         progress.reportProgress("Exporting", readCount.incrementAndGet(), manifest.itemCount());
                     }
                 });
+                Map<Key, Long> foundExpiries = writer.finishPass();
+                needsPass = clearedHashes.beginSecondPass() || !foundExpiries.equals(largeHashExpiries);
+                largeHashExpiries = foundExpiries;
             }
-        } while (clearedHashes.beginSecondPass());
+        }
         for (String keyspace : keyspaces) {
             if (!knownKeyspaces.contains(keyspace)) {
                 throw new IllegalArgumentException(

@@ -25,12 +25,13 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The format of imports and exports. Each line is an object with {@code key}, and {@code value} or {@code value_base64}. It may have {@code expires_at}. */
+/** The format of imports and exports. Each line is an object with {@code key}, and {@code value} or {@code value_base64}. It may have {@code expires_at} and {@code hash_expires_at}. */
 final class JsonLines {
     private static final String KEY = "key";
     private static final String VALUE = "value";
     private static final String VALUE_BASE64 = "value_base64";
     private static final String EXPIRES_AT = "expires_at";
+    private static final String HASH_EXPIRES_AT = "hash_expires_at";
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -53,7 +54,7 @@ final class JsonLines {
     }
 
     interface LineConsumer {
-        void acceptLine(Key key, byte[] value, long expiry);
+        void acceptLine(Key key, byte[] value, long expiry, long hashExpiry);
     }
 
     private JsonLines() {}
@@ -73,11 +74,15 @@ final class JsonLines {
             while (parser.nextToken() != null) {
                 lineNumber = parser.currentTokenLocation().getLineNr();
                 JsonNode line = MAPPER.readTree(parser);
-                if (line.size() != (line.has(EXPIRES_AT) ? 3 : 2)
+                if (line.size() != 2 + (line.has(EXPIRES_AT) ? 1 : 0) + (line.has(HASH_EXPIRES_AT) ? 1 : 0)
                         || !line.path(KEY).isString()) {
                     throw createWrongFields();
                 }
-                consumer.acceptLine(KeyText.parseKey(line.get(KEY).asString()), parseValue(line), parseExpiry(line));
+                consumer.acceptLine(
+                        KeyText.parseKey(line.get(KEY).asString()),
+                        parseValue(line),
+                        parseExpiry(line, EXPIRES_AT),
+                        parseExpiry(line, HASH_EXPIRES_AT));
             }
         } catch (JacksonException e) {
             throw new InvalidLineException(
@@ -87,17 +92,16 @@ final class JsonLines {
         }
     }
 
-    private static long parseExpiry(JsonNode line) {
-        if (!line.hasNonNull(EXPIRES_AT)) {
+    private static long parseExpiry(JsonNode line, String name) {
+        if (!line.hasNonNull(name)) {
             return Versioned.NO_EXPIRY;
         }
         try {
-            return Expiration.ofTime(Instant.parse(line.get(EXPIRES_AT).stringValue("")))
+            return Expiration.ofTime(Instant.parse(line.get(name).stringValue("")))
                     .computeExpiry(0);
         } catch (DateTimeParseException e) {
             throw new IllegalArgumentException(
-                    "\"" + EXPIRES_AT + "\" must be an ISO 8601 time with an offset, such as \"2030-01-31T12:00:00Z\"",
-                    e);
+                    "\"" + name + "\" must be an ISO 8601 time with an offset, such as \"2030-01-31T12:00:00Z\"", e);
         }
     }
 
@@ -122,6 +126,10 @@ final class JsonLines {
     }
 
     static void writeLine(JsonGenerator generator, Key key, byte[] value, long expiry) {
+        writeLine(generator, key, value, expiry, Versioned.NO_EXPIRY);
+    }
+
+    static void writeLine(JsonGenerator generator, Key key, byte[] value, long expiry, long hashExpiry) {
         generator.writeStartObject().writeStringProperty(KEY, key.toString());
         String text = new String(value, UTF_8);
         if (Arrays.equals(text.getBytes(UTF_8), value)) {
@@ -129,10 +137,15 @@ final class JsonLines {
         } else {
             generator.writeStringProperty(VALUE_BASE64, Base64.getEncoder().encodeToString(value));
         }
+        writeExpiry(generator, EXPIRES_AT, expiry);
+        writeExpiry(generator, HASH_EXPIRES_AT, hashExpiry);
+        generator.writeEndObject().writeRaw('\n');
+    }
+
+    private static void writeExpiry(JsonGenerator generator, String name, long expiry) {
         if (expiry != Versioned.NO_EXPIRY) {
             generator.writeStringProperty(
-                    EXPIRES_AT, Instant.EPOCH.plus(expiry, ChronoUnit.MICROS).toString());
+                    name, Instant.EPOCH.plus(expiry, ChronoUnit.MICROS).toString());
         }
-        generator.writeEndObject().writeRaw('\n');
     }
 }

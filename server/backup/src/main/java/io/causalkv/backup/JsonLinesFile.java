@@ -3,8 +3,10 @@ package io.causalkv.backup;
 import io.causalkv.backup.load.BlockSource;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.ImportedVersions;
+import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -65,7 +68,13 @@ final class JsonLinesFile implements Closeable {
 
     /** Its reader throws {@link IllegalArgumentException} with the number of an invalid line. */
     BlockSource toBlocks(long baseTimestamp) {
-        return new BlockSource((int) Math.ceilDiv(byteCount, BLOCK_BYTES), index -> readBlock(index, baseTimestamp));
+        return toBlocks(baseTimestamp, (_, _) -> {});
+    }
+
+    /** {@code onHashExpiry} gets the key and the {@code hash_expires_at} of each line that has one, from several threads. */
+    BlockSource toBlocks(long baseTimestamp, ObjLongConsumer<Key> onHashExpiry) {
+        return new BlockSource(
+                (int) Math.ceilDiv(byteCount, BLOCK_BYTES), index -> readBlock(index, baseTimestamp, onHashExpiry));
     }
 
     @Override
@@ -73,7 +82,8 @@ final class JsonLinesFile implements Closeable {
         channel.close();
     }
 
-    private List<VersionedValue> readBlock(int blockIndex, long baseTimestamp) throws IOException {
+    private List<VersionedValue> readBlock(int blockIndex, long baseTimestamp, ObjLongConsumer<Key> onHashExpiry)
+            throws IOException {
         if (channel.size() != byteCount) {
             throw new IOException(path + " has changed during the import");
         }
@@ -85,7 +95,10 @@ final class JsonLinesFile implements Closeable {
         }
         var items = new ArrayList<VersionedValue>();
         try {
-            JsonLines.parseLines(readBytes(start, findBoundary(nominalEnd)), (key, parsedValue, expiry) -> {
+            JsonLines.parseLines(readBytes(start, findBoundary(nominalEnd)), (key, parsedValue, expiry, hashExpiry) -> {
+                if (hashExpiry != Versioned.NO_EXPIRY) {
+                    onHashExpiry.accept(key, hashExpiry);
+                }
                 byte[] value =
                         PartitionHeader.isHeaderKey(key) ? extendPassedExpiry(parsedValue, baseTimestamp) : parsedValue;
                 var item = new VersionedValue(

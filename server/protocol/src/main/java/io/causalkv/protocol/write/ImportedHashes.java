@@ -11,6 +11,7 @@ import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.core.transaction.EmptiedHashVersions;
 import io.causalkv.core.transaction.SweepVersions;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the rows of an imported hash act as an HSET and an EXPIREAT at the import's start. A header stands for all fields of its hash,
  * so the origin derives the header that it writes from the stored one. See journal/imported-hashes.md.
+ *
+ * <p>An expiry ends when its hash is empty, and the rows do not show whether that has happened since the import's start. A <em>witness</em>, a
+ * live field that is unchanged since then, proves that it has not. Without that proof the origin refuses the header with {@link
+ * ErrorCode#WRITE_CONFLICT}. It does so too if a witness arrives after a transaction has found the hash empty. A header stays provisional
+ * until the command sends it again with the import's highest timestamp, which repeats the check for the puts that had missed it.
  */
 public final class ImportedHashes {
     private static final byte[] LOWEST_FIELD = {0};
@@ -33,6 +39,9 @@ public final class ImportedHashes {
 
     /** {@link WriteService} parks a write for up to two read waits before it assigns the position. */
     private static final int EXPIRY_MARGIN_READ_WAITS = 3;
+
+    private static final String EMPTIED_REASON = "its expiry ended before the import had brought all of its fields";
+    private static final String CHANGED_REASON = "all of its fields have changed, so it may have been empty";
 
     private final LocalNode node;
     private final BiConsumer<Request, Consumer<Reply>> readService;
@@ -102,7 +111,7 @@ public final class ImportedHashes {
             if (PartitionHeader.isTimerKey(key)) {
                 readRow(key, this::writeTimer);
             } else if (PartitionHeader.isHeaderKey(key)) {
-                readMaskRows(this::mergeHeader);
+                readMaskRows(this::checkHeader);
             } else if (PartitionHeader.isFieldKey(key)) {
                 readMaskRows(this::writeField);
             } else {
@@ -123,6 +132,10 @@ public final class ImportedHashes {
         private void writeField() {
             PartitionMask mask = computeMask(0);
             long expiry = mask.pendingExpiry();
+            if (wasEmptiedDuringImport()) {
+                readRow(key, stored -> writeFieldOfEmptiedHash(stored, mask));
+                return;
+            }
             if (!mask.hasPendingExpiry() || expiry <= request.version().timestamp() || !hasOlderHeader()) {
                 appender.accept(request, onReply);
                 return;
@@ -136,6 +149,16 @@ public final class ImportedHashes {
                     _ -> findField(field -> isCoveredByExpiry(field, mask), onField, () -> endExpiry(mask, onField)));
         }
 
+        /** A field that survives is a witness, and is stored so that a user can set the hash's expiry. */
+        private void writeFieldOfEmptiedHash(@Nullable WriteItem stored, PartitionMask mask) {
+            if (mask.masksField(request.version())
+                    || (stored != null && stored.version().isNewerThan(request.version()))) {
+                appender.accept(request, onReply);
+            } else {
+                appendWrite(request, () -> refuseExpiry(EMPTIED_REASON));
+            }
+        }
+
         /** The version is the import's lowest, so that the file's header replaces it. */
         private void endExpiry(PartitionMask mask, Runnable onEnded) {
             var write = new Request.Write(
@@ -144,22 +167,46 @@ public final class ImportedHashes {
                     PartitionHeader.encodeHeader(mask.clearedThrough(), Versioned.NO_EXPIRY),
                     new Version(hold.minTimestamp(), Long.MIN_VALUE),
                     request.context());
+            appendWrite(write, onEnded);
+        }
+
+        private void appendWrite(Request.Write write, Runnable onDone) {
             appender.accept(write, reply -> {
                 if (reply instanceof Reply.Done) {
-                    onEnded.run();
+                    onDone.run();
                 } else {
                     onReply.accept(reply);
                 }
             });
         }
 
+        private void checkHeader() {
+            long expiry = PartitionHeader.decodeHeader(request.version(), request.value())
+                    .expiry();
+            if (wasEmptiedDuringImport() && expiry > hold.maxTimestamp()) {
+                findField(createWitnessFilter(), () -> refuseExpiry(EMPTIED_REASON), this::skipItem);
+            } else if (header != null && isSuperseded(header.version())) {
+                skipItem();
+            } else if (tombstone != null && tombstone.version().isNewerThan(request.version())) {
+                skipItem();
+            } else {
+                mergeHeader();
+            }
+        }
+
+        /** An equal provisional header is checked again, and an equal confirmed one is final. */
+        private boolean isSuperseded(Version stored) {
+            return stored.isNewerThan(request.version())
+                    || (hold.minTimestamp() < hold.maxTimestamp()
+                            && stored.timestamp() == hold.maxTimestamp()
+                            && ImportedVersions.hasSameOrdinal(stored, request.version()));
+        }
+
         private void mergeHeader() {
             PartitionMask mask = computeMask(node.state().getFrontier().getTimestamp());
             long marginMicros = EXPIRY_MARGIN_READ_WAITS * node.config().readWaitMicros();
             PartitionHeader imported = PartitionHeader.decodeHeader(request.version(), request.value());
-            if (header != null && header.version().isNewerThan(request.version())) {
-                skipItem();
-            } else if (mask.pendingExpiry() <= node.clock().getTimeMicros() + marginMicros) {
+            if (mask.pendingExpiry() <= node.clock().getTimeMicros() + marginMicros) {
                 // The frontier could pass that expiry before the write's position, and the fields would return.
                 onReply.accept(new Reply.Failure(
                         request.id(),
@@ -173,11 +220,82 @@ public final class ImportedHashes {
                                 && !isImportedField(field),
                         this::skipItem,
                         () -> writeHeader(Math.max(mask.clearedThrough(), hold.maxTimestamp()), mask.pendingExpiry()));
-            } else if (mask.hasPassedExpiry() && mask.passedExpiry() > hold.minTimestamp() && hasOlderHeader()) {
+            } else if (mask.hasPendingExpiry() && hasOlderHeader()) {
+                // A put into the emptied hash would have replaced that header, so this one needs no confirmation.
+                writeHeader(
+                        new Version(hold.maxTimestamp(), request.version().id()),
+                        Math.max(mask.clearedThrough(), imported.clearedThrough()),
+                        imported.expiry());
+            } else if (!imported.hasExpiry()) {
+                replaceHeader(mask, imported);
+            } else {
+                findField(
+                        createWitnessFilter(),
+                        () -> replaceHeader(mask, imported),
+                        () -> mergeWithoutWitness(mask, imported));
+            }
+        }
+
+        /** The next put ends the expiry of a hash that is empty. A provisional expiry that has passed stays, since its fields would return. */
+        private void mergeWithoutWitness(PartitionMask mask, PartitionHeader imported) {
+            if (mask.hasPassedExpiry() && hasProvisionalExpiry()) {
+                skipItem();
+                return;
+            }
+            findField(
+                    field -> !mask.masksField(field.version()),
+                    () -> withdrawExpiry(mask),
+                    () -> replaceHeader(mask, imported));
+        }
+
+        /** The version is above every provisional header, and below the confirmations. */
+        private void withdrawExpiry(PartitionMask mask) {
+            Runnable refusal = () -> refuseExpiry(CHANGED_REASON);
+            if (hasProvisionalExpiry()) {
+                byte[] value = PartitionHeader.encodeHeader(mask.clearedThrough(), Versioned.NO_EXPIRY);
+                var base = new Version(hold.maxTimestamp() - 1, Long.MAX_VALUE);
+                Version version =
+                        value == null ? base : ImportedVersions.replaceChecksum(base, key, value, Versioned.NO_EXPIRY);
+                appendWrite(new Request.Write(request.id(), key, value, version, request.context()), refusal);
+            } else {
+                refusal.run();
+            }
+        }
+
+        private void refuseExpiry(String reason) {
+            onReply.accept(new Reply.Failure(
+                    request.id(),
+                    ErrorCode.WRITE_CONFLICT,
+                    "the expiry of hash " + key.toPartition() + " is undetermined: " + reason));
+        }
+
+        private void replaceHeader(PartitionMask mask, PartitionHeader imported) {
+            if (mask.hasPassedExpiry() && mask.passedExpiry() > hold.minTimestamp() && hasOlderHeader()) {
                 replaceExpiryThatPassedDuringImport(mask, imported);
             } else {
                 writeHeader(Math.max(mask.clearedThrough(), imported.clearedThrough()), imported.expiry());
             }
+        }
+
+        private Predicate<Reply.Item> createWitnessFilter() {
+            PartitionMask maskAtStart = computeMask(hold.minTimestamp());
+            return field ->
+                    field.version().getWriteTime() <= hold.maxTimestamp() && !maskAtStart.masksField(field.version());
+        }
+
+        private boolean wasEmptiedDuringImport() {
+            return header != null
+                    && EmptiedHashVersions.isEmptiedResult(header.version())
+                    && header.version().getWriteTime() > hold.maxTimestamp();
+        }
+
+        private boolean hasProvisionalExpiry() {
+            return header != null
+                    && !header.version().isResult()
+                    && header.version().timestamp() >= hold.minTimestamp()
+                    && header.version().timestamp() < hold.maxTimestamp()
+                    && PartitionHeader.decodeHeader(header.version(), header.value())
+                            .hasExpiry();
         }
 
         /** The imported fields outlast that expiry, unless it has deleted a later write, which must stay masked. */
@@ -192,14 +310,17 @@ public final class ImportedHashes {
                             Math.max(earlierMask.clearedThrough(), hold.minTimestamp() - 1), imported.expiry()));
         }
 
-        /** Two attempts may derive different values, which then have different versions. */
         private void writeHeader(long clearedThrough, long expiry) {
-            byte[] value = PartitionHeader.encodeHeader(clearedThrough, expiry);
-            if (value == null || Arrays.equals(value, request.value())) {
-                appender.accept(request, onReply);
-                return;
-            }
-            Version version = ImportedVersions.replaceChecksum(request.version(), key, value, Versioned.NO_EXPIRY);
+            writeHeader(request.version(), clearedThrough, expiry);
+        }
+
+        /** Two attempts may derive different values, which then have different versions. */
+        private void writeHeader(Version base, long clearedThrough, long expiry) {
+            byte[] encoded = PartitionHeader.encodeHeader(clearedThrough, expiry);
+            byte[] value = encoded == null ? Objects.requireNonNull(request.value()) : encoded;
+            Version version = Arrays.equals(value, request.value())
+                    ? base
+                    : ImportedVersions.replaceChecksum(base, key, value, Versioned.NO_EXPIRY);
             appender.accept(new Request.Write(request.id(), key, value, version, request.context()), onReply);
         }
 

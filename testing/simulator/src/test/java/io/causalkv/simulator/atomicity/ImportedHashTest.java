@@ -13,6 +13,7 @@ import io.causalkv.core.Expiration;
 import io.causalkv.core.ImportedVersions;
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.transaction.Condition;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An imported hash acts as an HSET and an EXPIREAT at the import's start. */
 final class ImportedHashTest {
     private static final long LONG_TIME_TO_LIVE_MICROS = 1000 * SECOND;
+    private static final long TIMESTAMP_COUNT = 4;
 
     private HashCluster hash = new HashCluster(TransactionCluster.SHORT_AGE_CONFIG);
     private PurgeHold hold = PurgeHold.createActive("unused", "", 1, 1, 1);
@@ -173,43 +175,107 @@ final class ImportedHashTest {
         assertHash(Versioned.NO_EXPIRY, "later");
     }
 
-    /** A known issue. With a fix, the hash has only the stored field. */
-    @Test
-    void isExpectedToFailToMaskFieldsOfOtherPartsBesideStoredField() {
-        long passedExpiry = getTime();
-        hash.putFields(1, Context.EMPTY, "stored");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesFieldOfHashWhoseImportedExpiryHasEndedUntilUserDecides(boolean persists) {
         startImport();
-
-        importField("expired");
-        importExpiry(passedExpiry);
-
-        assertHash(Versioned.NO_EXPIRY, "expired", "stored");
-    }
-
-    /** A known issue. With a fix, both fields have the file's expiry. */
-    @Test
-    void isExpectedToFailToKeepExpiryAcrossPutThatPrecedesTheImportedFields() {
-        startImport();
-        importExpiry(getTime() + LONG_TIME_TO_LIVE_MICROS);
-        hash.cluster.runFor(PURGE_MICROS);
-
-        hash.putFields(1, Context.EMPTY, "later");
-        importField("imported");
-
-        assertHash(Versioned.NO_EXPIRY, "imported", "later");
-    }
-
-    /** A known issue. With a fix, the later field is permanent. */
-    @Test
-    void isExpectedToFailToEndImportedExpiryOfHashThatWasEmptiedDuringImport() {
-        startImport();
-        hash.putFields(1, hash.deleteField(1, Context.EMPTY, "imported"), "later");
         long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
+        Request.Write header = createHeader(expiry);
+        hash.cluster.sendWrite(2, header);
+        hash.cluster.runFor(PURGE_MICROS);
+        hash.putFields(1, Context.EMPTY, "later");
+        Request.Write field = createItem(toField("imported"), new byte[1], Versioned.NO_EXPIRY);
 
+        assertConflict(field);
+        assertConflict(createConfirmation(header));
+
+        hash.setExpiry(Context.EMPTY, persists ? Versioned.NO_EXPIRY : expiry);
+        hash.cluster.runFor(SECOND);
+        hash.cluster.sendWrite(1, field);
+        hash.cluster.sendWrite(2, createConfirmation(header));
+        assertHash(persists ? Versioned.NO_EXPIRY : expiry, "imported", "later");
+    }
+
+    @Test
+    void acceptsRepeatedRowsOfHashThatWasEmptiedAfterItsImport() {
+        startImport();
+        Request.Write field = createItem(toField("imported"), new byte[1], Versioned.NO_EXPIRY);
+        Request.Write header = createHeader(getTime() + LONG_TIME_TO_LIVE_MICROS);
+        hash.cluster.sendWrite(1, field);
+        hash.cluster.sendWrite(2, header);
+        hash.cluster.runFor(PURGE_MICROS);
+        hash.putFields(1, hash.deleteField(1, Context.EMPTY, "imported"), "later");
+        hash.cluster.runFor(SECOND);
+
+        List.of(field, header, createConfirmation(header)).forEach(write -> hash.cluster.sendWrite(1, write));
+
+        assertHash(Versioned.NO_EXPIRY, "later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"later", "imported"})
+    void refusesExpiryOfHashThatWasEmptiedDuringImport(String putName) {
+        startImport();
+        hash.putFields(1, hash.deleteField(1, Context.EMPTY, "imported"), putName);
         importField("imported");
-        importExpiry(expiry);
 
-        assertHash(expiry, "later");
+        assertConflict(createHeader(getTime() + LONG_TIME_TO_LIVE_MICROS));
+
+        assertHash(Versioned.NO_EXPIRY, putName);
+    }
+
+    @Test
+    void withdrawsExpiryThatPutIntoEmptiedHashHasMissed() {
+        startImport();
+        Request.Write header = createHeader(getTime() + LONG_TIME_TO_LIVE_MICROS);
+        importField("imported");
+        hash.cluster.runFor(SECOND);
+        hash.cluster.setDropFilter(
+                (senderId, receiverId, _) -> (senderId == 1 && receiverId == 2) || (senderId == 2 && receiverId == 1));
+        hash.putFields(1, hash.deleteField(1, Context.EMPTY, "imported"), "later");
+        hash.cluster.sendWrite(2, header);
+        hash.cluster.setDropFilter((_, _, _) -> false);
+        hash.cluster.runFor(2 * SECOND);
+
+        assertConflict(createConfirmation(header));
+        hash.cluster.sendWrite(2, header);
+        assertConflict(createConfirmation(header));
+
+        assertHash(Versioned.NO_EXPIRY, "later");
+    }
+
+    @Test
+    void keepsConfirmedExpiryOfHashWhoseFieldsAreRewritten() {
+        startImport();
+        hash.putFields(1, hash.deleteField(1, Context.EMPTY, "deleted"), "later");
+        long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
+        importField("deleted");
+        importField("witness");
+        Request.Write header = createHeader(expiry);
+        List<Request.Write> writes = List.of(header, createConfirmation(header));
+        writes.forEach(write -> hash.cluster.sendWrite(1, write));
+        hash.cluster.runFor(SECOND);
+        hash.putFields(1, Context.EMPTY, "witness");
+
+        writes.forEach(write -> hash.cluster.sendWrite(1, write));
+
+        assertHash(expiry, "later", "witness");
+    }
+
+    @Test
+    void replacesStoredExpiryOfHashWhoseFieldsAreRewritten() {
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "a"), getTime() + 100 * SECOND);
+        startImport();
+        hash.putFields(1, context, "a");
+        long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
+        importField("a");
+        Request.Write header = createHeader(expiry);
+
+        hash.cluster.sendWrite(1, header);
+        hash.cluster.runFor(SECOND);
+        hash.cluster.sendWrite(2, createConfirmation(header));
+
+        assertHash(expiry, "a");
     }
 
     /** With 2 s, the stored expiry passes before the item arrives. */
@@ -301,7 +367,7 @@ final class ImportedHashTest {
     }
 
     private void startImport(long timestamp) {
-        changeHold(PurgeHold.createActive("carts", "", timestamp, timestamp, 1));
+        changeHold(PurgeHold.createActive("carts", "", timestamp - TIMESTAMP_COUNT, timestamp, 1));
         hash.cluster.runFor(4 * SECOND);
     }
 
@@ -318,8 +384,27 @@ final class ImportedHashTest {
     }
 
     private void importExpiry(long expiry) {
-        hash.cluster.sendWrite(2, createHeader(expiry));
+        Request.Write header = createHeader(expiry);
+        // The command repeats a header whose origin has yet to receive the fields.
+        if (!(hash.cluster.sendRequest(2, header) instanceof Reply.Done)) {
+            hash.cluster.runFor(SECOND);
+            hash.cluster.sendWrite(2, header);
+        }
         hash.cluster.sendWrite(2, createItem(PartitionHeader.createTimerKey(KEY), new byte[0], expiry));
+    }
+
+    private void assertConflict(Request.Write write) {
+        hash.cluster.runFor(SECOND);
+        assertRefusal(hash.cluster.sendRequest(2, write), ErrorCode.WRITE_CONFLICT);
+    }
+
+    private Request.Write createConfirmation(Request.Write header) {
+        return new Request.Write(
+                0,
+                header.key(),
+                header.value(),
+                new Version(hold.maxTimestamp(), header.version().id()),
+                Context.EMPTY);
     }
 
     private Request.Write createHeader(long expiry) {
