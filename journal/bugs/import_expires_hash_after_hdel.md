@@ -7,7 +7,9 @@
 - **Fix:** The import [sets an expiry only beside a field that is unchanged since its start](../imported-hashes.md#emptied-hashes), and otherwise fails and lists the hash.
   `EXPIRE key 0` writes the tombstones of a `DEL` also for an absent key.
 - **Tests:** `ImportedHashTest.refusesExpiryOfHashThatWasEmptiedDuringImport`, `withdrawsExpiryThatPutIntoEmptiedHashHasMissed` and `importedHashLosesToLaterPassedExpiryOfAbsentKey`; `ImportInputTest.setsAllExpiriesButThatOfHashThatWasEmptiedAndListsIt`.
-- **Cost:** The import also refuses the expiry of a hash whose fields were all rewritten and none deleted. It writes each header twice, two waits for the frontier apart.
+- **Cost:** The import also refuses the expiry of a hash whose fields were all rewritten and none deleted. It writes each header twice, two waits for the frontier apart:
+  40,000 such hashes took 41.5 s in place of 26.8 s (one run each, three nodes on a busy host).
+- **On node processes:** sessions emptied about 1,900 hashes during an import. Before, 357 new fields had the expiry; afterwards none, and the import listed 773 hashes (one run each).
 
 ## What remains
 
