@@ -76,18 +76,24 @@ final class OriginIntervals {
     private static List<Interval> mergeRanges(List<OriginRange> ranges) {
         var intervals = new ArrayList<Interval>();
         Map<Integer, Interval> lastByOrigin = new HashMap<>();
+        Interval last = null;
         for (OriginRange entry : ranges) {
             long start = entry.range().maxLimit() + 1;
             long end =
                     entry.range().rolledBack() ? Long.MAX_VALUE : entry.range().end();
-            Interval last = lastByOrigin.get(entry.origin());
+            // The ranges of an origin are nearly always adjacent, and inside the interval of the earlier ones.
+            if (last != null && last.origin == entry.origin() && last.start <= start && end <= last.end) {
+                continue;
+            }
+            last = lastByOrigin.get(entry.origin());
             if (last != null && start <= last.end && last.start <= end) {
                 start = Math.min(start, last.start);
                 end = Math.max(end, last.end);
             } else if (last != null) {
                 intervals.add(last);
             }
-            lastByOrigin.put(entry.origin(), new Interval(entry.origin(), start, end));
+            last = new Interval(entry.origin(), start, end);
+            lastByOrigin.put(entry.origin(), last);
         }
         intervals.addAll(lastByOrigin.values());
         return intervals;

@@ -25,6 +25,9 @@ public final class SkippedRangeBounds {
 
     /** Returns the ranges of one origin with at most one hull for each shard. The argument and the result ascend by their ends. */
     static List<Range> mergeOldRanges(List<Range> ascending) {
+        if (ascending.size() <= MAX_EXACT_RANGE_COUNT && !hasHull(ascending)) {
+            return List.copyOf(ascending);
+        }
         Map<Integer, Integer> exactCountByShardId = new HashMap<>();
         Map<Integer, Integer> hullIndexByShardId = new HashMap<>();
         var descending = new ArrayList<Range>();
@@ -43,6 +46,15 @@ public final class SkippedRangeBounds {
             }
         }
         return List.copyOf(descending.reversed());
+    }
+
+    private static boolean hasHull(List<Range> ranges) {
+        for (Range range : ranges) {
+            if (range.retention() == Retention.HULL) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The end of {@code earlier} is at most that of {@code later}. */

@@ -11,6 +11,7 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.model.GapTable.OriginGaps;
 import io.causalkv.protocol.model.GapTable.OriginRange;
 import io.causalkv.protocol.model.GapTable.Range;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -124,6 +125,50 @@ class GapIndexTest {
                     .as("shard %d in %s", shardId, table)
                     .isEqualTo(expected);
         });
+    }
+
+    @Test
+    void keepsTheRangesOfAllOriginsInTheOrderOfTheirEnds() {
+        Comparator<OriginRange> order =
+                Comparator.comparingLong(entry -> entry.range().end());
+        checkRandomTables(table -> {
+            assertThat(table.getSkippedRanges())
+                    .isEqualTo(IntStream.range(0, ORIGIN_COUNT)
+                            .boxed()
+                            .flatMap(origin -> table.listSkippedRanges(origin).stream())
+                            .sorted(order)
+                            .toList());
+            assertThat(table.getUnverifiedLimits().getOpenRanges())
+                    .isEqualTo(streamOpenRanges(table)
+                            .filter(entry -> entry.range().hasUnverifiedLimits())
+                            .sorted(order)
+                            .toList());
+        });
+    }
+
+    @Test
+    void lowersEachLimitToTheHighestOneOutsideTheRangesOfItsOrigin() {
+        checkRandomTables(table -> {
+            Context frontier = createContext();
+            Context lowered = table.getUnverifiedLimits().lowerFrontier(frontier);
+            for (int origin = 0; origin <= ORIGIN_COUNT; origin++) {
+                long expected = frontier.getLimit(origin);
+                while (isLimitLowered(table, origin, expected)) {
+                    expected--;
+                }
+
+                assertThat(lowered.getLimit(origin))
+                        .as("origin %d of %s in %s", origin, frontier, table)
+                        .isEqualTo(expected);
+            }
+        });
+    }
+
+    private static boolean isLimitLowered(GapTable table, int origin, long limit) {
+        return Stream.concat(
+                        table.getOpenRanges(origin).stream(),
+                        table.listSkippedRanges(origin).stream().map(OriginRange::range))
+                .anyMatch(range -> !range.rolledBack() && range.isUnverified(limit));
     }
 
     /** Each table has several lookups, so that later ones use what earlier ones have cached. */
