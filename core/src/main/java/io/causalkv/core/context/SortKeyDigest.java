@@ -32,6 +32,16 @@ public final class SortKeyDigest {
         return Math.max(hash & MAX_VALUE, EMPTY_SORT_KEY + 1);
     }
 
+    /** Returns false if two dots with {@code digest} and one locator stand for the same keys, whatever their positions. */
+    public static boolean dependsOnPosition(long digest) {
+        return digest > EMPTY_SORT_KEY;
+    }
+
+    /** Returns {@code digest}, or one constant for all those that {@link #dependsOnPosition depend on the position}. */
+    public static long removePosition(long digest) {
+        return dependsOnPosition(digest) ? MAX_VALUE : digest;
+    }
+
     /** The 64-bit finalizer of MurmurHash3. */
     private static long mixBits(long value) {
         long mixed = (value ^ value >>> 33) * 0xFF51AFD7ED558CCDL;

@@ -38,7 +38,7 @@ public record Watermarks(int origin, long received, long decidedThrough, List<St
     }
 
     public boolean isInsideGap(long position) {
-        return gaps.stream().anyMatch(gap -> gap.containsPosition(position));
+        return !gaps.isEmpty() && gaps.stream().anyMatch(gap -> gap.containsPosition(position));
     }
 
     /** Returns {@code decidedThrough}, or the lowest start of a gap. */

@@ -1,6 +1,7 @@
 package io.causalkv.protocol.read;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Locator;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.model.Entry;
@@ -11,6 +12,8 @@ import io.causalkv.protocol.model.UnverifiedLimits;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.DurableState;
+import io.causalkv.protocol.state.ListedDots;
+import io.causalkv.protocol.state.MissedChanges;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnconfirmedAppends;
@@ -44,18 +47,23 @@ final class ReadPrecondition {
      * as committed. The gate then shows them.
      */
     static Context addListedCommits(Replica replica, Context context, long locator, long locatorMask) {
-        Context extended = context;
-        List<Dot> listedDots = replica.getMissedChanges().listDots(locator);
-        for (int index = 0; index < listedDots.size(); index++) {
-            Dot dot = listedDots.get(index);
-            if (dot.hasDigest()
-                    && matchesLocator(dot, locator, locatorMask)
-                    && replica.holdsDot(dot)
-                    && !holdsListedWrite(replica, context, dot)) {
-                extended = extended.addDot(dot);
+        List<ListedDots.Series> listed = replica.getMissedChanges().getDots().getSeries(locator);
+        if (listed.isEmpty()) {
+            return context;
+        }
+        var added = new ArrayList<Dot>();
+        for (ListedDots.Series series : listed) {
+            Dot first = series.getFirst();
+            OriginStream stream = replica.findStream(first.origin());
+            if (stream != null && first.hasDigest() && matchesLocator(first, locator, locatorMask)) {
+                series.visitDots(
+                        findHeldPosition(replica, stream),
+                        stream.getReceived(),
+                        dot -> replica.holdsDot(dot) && !holdsListedWrite(replica, stream, context, dot),
+                        added::add);
             }
         }
-        return extended;
+        return added.isEmpty() ? context : context.addDots(added.toArray(Dot[]::new));
     }
 
     /**
@@ -96,7 +104,8 @@ final class ReadPrecondition {
             }
         }
         if (!replica.getMissedChanges().isEmpty()
-                && replica.findStreamBehind(context.uniteWith(state.getFrontier())) != null) {
+                && (replica.findStreamBehind(state.getFrontier()) != null
+                        || replica.findStreamBehind(context) != null)) {
             missing = addListedWrites(missing, replica, context, locator, locatorMask, lastResort);
         }
         if (replica.getUnmetRequirements().isEmpty()) {
@@ -213,17 +222,20 @@ final class ReadPrecondition {
     }
 
     /** Returns whether the gate can show the writes for which a witness has listed {@code dot}. */
-    private static boolean holdsListedWrite(Replica replica, Context context, Dot dot) {
-        OriginStream stream = replica.findStream(dot.origin());
-        if (stream == null
-                || (dot.position() <= replica.getReadablePosition(stream)
-                        && !stream.getWatermarks().isInsideGap(dot.position()))) {
+    private static boolean holdsListedWrite(Replica replica, OriginStream stream, Context context, Dot dot) {
+        if (dot.position() <= replica.getReadablePosition(stream)
+                && !stream.getWatermarks().isInsideGap(dot.position())) {
             return true;
         }
         UnsettledWrite write = stream.findWrite(dot.position());
         return dot.hasDigest()
                 && replica.holdsDot(dot)
                 && (write == null || write.isCommitted() || context.listsWrite(dot));
+    }
+
+    /** Returns a position up to which {@link #holdsListedWrite} is true for every dot of {@code stream}. */
+    private static long findHeldPosition(Replica replica, OriginStream stream) {
+        return StreamGap.lowerToGapStart(replica.getReadablePosition(stream), stream.getGaps());
     }
 
     /** Adds the writes that witnesses have listed. They matter only while the replica is behind. */
@@ -236,15 +248,37 @@ final class ReadPrecondition {
             boolean lastResort) {
         MissingWrites missing = known;
         boolean required = !lastResort || replica.findStreamBehind(context) != null;
-        var dots = new ArrayList<>(replica.getMissedChanges().listDots(locator));
-        replica.getMissedChanges().getUndecidedDots().stream()
-                .filter(context::coversByLimit)
-                .forEach(dots::add);
-        for (Dot dot : dots) {
-            if (matchesLocator(dot, locator, locatorMask) && !holdsListedWrite(replica, context, dot)) {
-                missing = MissingWrites.addDot(missing, dot, required);
+        MissedChanges missed = replica.getMissedChanges();
+        var dots = new ArrayList<Dot>();
+        for (ListedDots.Series series : missed.getDots().getSeries(locator)) {
+            if (matchesLocator(series.getFirst(), locator, locatorMask)) {
+                collectLackedDots(replica, context, series, Long.MAX_VALUE, dots);
             }
         }
+        boolean isOnePartition = Locator.toPartition(~locatorMask) == 0;
+        ListedDots undecided = missed.getUndecidedDots();
+        for (ListedDots.Series series : isOnePartition ? undecided.getSeries(locator) : undecided.getAllSeries()) {
+            Dot first = series.getFirst();
+            if (matchesLocator(first, locator, locatorMask)) {
+                collectLackedDots(replica, context, series, context.getLimit(first.origin()), dots);
+            }
+        }
+        for (Dot dot : dots) {
+            missing = MissingWrites.addDot(missing, dot, required);
+        }
         return missing;
+    }
+
+    /** Of the writes of one key, the latest decides the read: a version that supersedes it supersedes them all. */
+    private static void collectLackedDots(
+            Replica replica, Context context, ListedDots.Series series, long lastPosition, List<Dot> output) {
+        OriginStream stream = replica.findStream(series.getFirst().origin());
+        if (stream != null) {
+            series.visitLatestDots(
+                    findHeldPosition(replica, stream),
+                    lastPosition,
+                    dot -> !holdsListedWrite(replica, stream, context, dot),
+                    output::add);
+        }
     }
 }

@@ -1,34 +1,29 @@
 package io.causalkv.protocol.state;
 
-import io.causalkv.core.Locator;
 import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.message.PeerMessage;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** The writes above a replica's watermarks, as far as witnesses have listed them. Immutable. */
 public final class MissedChanges {
-    public static final MissedChanges NONE =
-            new MissedChanges(Map.of(), Map.of(), List.of(), new Long2ObjectOpenHashMap<>());
+    public static final MissedChanges NONE = new MissedChanges(Map.of(), Map.of(), ListedDots.EMPTY, ListedDots.EMPTY);
 
     private final Map<Long, Boolean> addedByListId;
     private final Map<Integer, Long> endByOrigin;
-    private final List<Dot> undecidedDots;
-    private final Long2ObjectOpenHashMap<List<Dot>> dotsByPartition;
+    private final ListedDots undecidedDots;
+    private final ListedDots dots;
 
     private MissedChanges(
             Map<Long, Boolean> addedByListId,
             Map<Integer, Long> endByOrigin,
-            List<Dot> undecidedDots,
-            Long2ObjectOpenHashMap<List<Dot>> dotsByPartition) {
+            ListedDots undecidedDots,
+            ListedDots dots) {
         this.addedByListId = addedByListId;
         this.endByOrigin = endByOrigin;
         this.undecidedDots = undecidedDots;
-        this.dotsByPartition = dotsByPartition;
+        this.dots = dots;
     }
 
     public boolean isEmpty() {
@@ -48,17 +43,13 @@ public final class MissedChanges {
         var unitedEnds = new HashMap<>(endByOrigin);
         list.ranges().forEach(range -> unitedEnds.merge(range.origin(), range.end(), Math::max));
         return new MissedChanges(
-                added,
-                unitedEnds,
-                Stream.concat(undecidedDots.stream(), list.undecidedDots().stream())
-                        .toList(),
-                uniteDots(list.dots()));
+                added, unitedEnds, undecidedDots.addDots(list.undecidedDots()), dots.addDots(list.dots()));
     }
 
     public MissedChanges skipList(long listId) {
         var added = new HashMap<>(addedByListId);
         added.putIfAbsent(listId, false);
-        return new MissedChanges(added, endByOrigin, undecidedDots, dotsByPartition);
+        return new MissedChanges(added, endByOrigin, undecidedDots, dots);
     }
 
     /** Makes the undecided writes count for every context, and not only for those whose limits cover them. */
@@ -66,32 +57,23 @@ public final class MissedChanges {
         return new MissedChanges(
                 addedByListId,
                 endByOrigin,
-                List.of(),
-                uniteDots(undecidedDots.stream().map(Dot::removeDigest).toList()));
+                ListedDots.EMPTY,
+                dots.addDots(
+                        undecidedDots.getDots().stream().map(Dot::removeDigest).toList()));
     }
 
     /** Returns the writes whose decision the sender of a list lacked. */
-    public List<Dot> getUndecidedDots() {
+    public ListedDots getUndecidedDots() {
         return undecidedDots;
     }
 
-    /** Returns the other listed writes of the partition of {@code locator}. The replica may hold some of them. */
-    public List<Dot> listDots(long locator) {
-        return dotsByPartition.isEmpty()
-                ? List.of()
-                : dotsByPartition.getOrDefault(Locator.toPartition(locator), List.of());
+    /** Returns the other listed writes. The replica may hold some of them. */
+    public ListedDots getDots() {
+        return dots;
     }
 
     /** Returns the position up to which every missed write of {@code origin} is listed, or 0. */
     public long getEnd(int origin) {
         return endByOrigin.isEmpty() ? 0 : endByOrigin.getOrDefault(origin, 0L);
-    }
-
-    private Long2ObjectOpenHashMap<List<Dot>> uniteDots(List<Dot> addedDots) {
-        var united = new Long2ObjectOpenHashMap<List<Dot>>();
-        Stream.concat(dotsByPartition.values().stream().flatMap(List::stream), addedDots.stream())
-                .forEach(dot -> united.computeIfAbsent(Locator.toPartition(dot.locator()), _ -> new ArrayList<>(1))
-                        .add(dot));
-        return united;
     }
 }

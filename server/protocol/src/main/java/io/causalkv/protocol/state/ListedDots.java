@@ -1,0 +1,122 @@
+package io.causalkv.protocol.state;
+
+import io.causalkv.core.Locator;
+import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.SortKeyDigest;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Indexes the dots of {@link MissedChanges} by partition and position. A hot key has thousands, and is also read most often, so a read
+ * must not visit them all. Immutable.
+ */
+public final class ListedDots {
+    private static final Comparator<Dot> SERIES_ORDER = Comparator.comparingLong(Dot::locator)
+            .thenComparingInt(Dot::origin)
+            .thenComparingLong(dot -> SortKeyDigest.removePosition(dot.digest()));
+
+    static final ListedDots EMPTY = new ListedDots(List.of());
+
+    /** The dots with one locator, origin and {@link SortKeyDigest#removePosition kind of digest}. {@code ascending} is not empty. */
+    public record Series(List<Dot> ascending) {
+        /** Returns a dot that has the locator, the origin and the kind of digest of all. */
+        public Dot getFirst() {
+            return ascending.getFirst();
+        }
+
+        /** Passes the dots in {@code (afterPosition, lastPosition]} that {@code filter} accepts to {@code visitor}. */
+        public void visitDots(long afterPosition, long lastPosition, Predicate<Dot> filter, Consumer<Dot> visitor) {
+            visitDescending(afterPosition, lastPosition, filter, visitor, false);
+        }
+
+        /** As {@link #visitDots}, but omits a dot if a higher one that it passes differs only in its position. */
+        public void visitLatestDots(
+                long afterPosition, long lastPosition, Predicate<Dot> filter, Consumer<Dot> visitor) {
+            visitDescending(
+                    afterPosition,
+                    lastPosition,
+                    filter,
+                    visitor,
+                    !SortKeyDigest.dependsOnPosition(getFirst().digest()));
+        }
+
+        private void visitDescending(
+                long afterPosition,
+                long lastPosition,
+                Predicate<Dot> filter,
+                Consumer<Dot> visitor,
+                boolean stopsAtFirst) {
+            for (int index = countDotsThrough(lastPosition) - 1;
+                    index >= 0 && ascending.get(index).position() > afterPosition;
+                    index--) {
+                if (filter.test(ascending.get(index))) {
+                    visitor.accept(ascending.get(index));
+                    if (stopsAtFirst) {
+                        return;
+                    }
+                }
+            }
+        }
+
+        private int countDotsThrough(long position) {
+            int lowIndex = 0;
+            int highIndex = ascending.size();
+            while (lowIndex < highIndex) {
+                int index = (lowIndex + highIndex) >>> 1;
+                if (ascending.get(index).position() > position) {
+                    highIndex = index;
+                } else {
+                    lowIndex = index + 1;
+                }
+            }
+            return lowIndex;
+        }
+    }
+
+    private final List<Dot> dots;
+    private final List<Series> allSeries = new ArrayList<>();
+    private final Long2ObjectOpenHashMap<List<Series>> seriesByPartition = new Long2ObjectOpenHashMap<>();
+
+    private ListedDots(List<Dot> unsorted) {
+        dots = unsorted.stream()
+                .sorted(SERIES_ORDER.thenComparingLong(Dot::position))
+                .toList();
+        int startIndex = 0;
+        for (int index = 1; index <= dots.size(); index++) {
+            if (index == dots.size() || SERIES_ORDER.compare(dots.get(startIndex), dots.get(index)) != 0) {
+                var series = new Series(dots.subList(startIndex, index));
+                allSeries.add(series);
+                seriesByPartition
+                        .computeIfAbsent(Locator.toPartition(series.getFirst().locator()), _ -> new ArrayList<>(1))
+                        .add(series);
+                startIndex = index;
+            }
+        }
+    }
+
+    ListedDots addDots(List<Dot> added) {
+        if (added.isEmpty()) {
+            return this;
+        }
+        var united = new ArrayList<>(dots);
+        united.addAll(added);
+        return new ListedDots(united);
+    }
+
+    List<Dot> getDots() {
+        return dots;
+    }
+
+    public List<Series> getAllSeries() {
+        return allSeries;
+    }
+
+    /** Returns the series in the partition of {@code locator}. */
+    public List<Series> getSeries(long locator) {
+        return dots.isEmpty() ? List.of() : seriesByPartition.getOrDefault(Locator.toPartition(locator), List.of());
+    }
+}
