@@ -1,7 +1,6 @@
 package io.causalkv.protocol.read;
 
 import io.causalkv.core.ErrorCode;
-import io.causalkv.core.Locator;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.model.Entry;
@@ -17,6 +16,7 @@ import io.causalkv.protocol.state.MissedChanges;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnconfirmedAppends;
+import io.causalkv.protocol.state.UndecidedGapWrites;
 import io.causalkv.protocol.state.UnsettledWrite;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,16 +91,10 @@ final class ReadPrecondition {
                 missing = MissingWrites.addDot(missing, dot, true);
             }
         }
-        // The gate hides an undecided write inside a gap, although the limits of its own session may cover it.
-        for (int streamIndex = 0; streamIndex < replica.getStreams().size(); streamIndex++) {
-            List<UnsettledWrite> writes = replica.getStreams().get(streamIndex).getUndecidedGapWrites();
-            for (int index = 0; index < writes.size(); index++) {
-                Dot dot = writes.get(index).toDot();
-                if (matchesLocator(dot, locator, locatorMask)
-                        && context.coversByLimit(dot)
-                        && !context.listsWrite(dot)) {
-                    missing = MissingWrites.addDot(missing, dot, true);
-                }
+        for (int index = 0; index < replica.getStreams().size(); index++) {
+            OriginStream stream = replica.getStreams().get(index);
+            if (!stream.getGapWriteIndex().isEmpty()) {
+                missing = addGapWrites(missing, stream, context, locator, locatorMask);
             }
         }
         if (!replica.getMissedChanges().isEmpty()
@@ -126,6 +120,31 @@ final class ReadPrecondition {
                 ErrorCode.RECOVERING,
                 "the key's range of shard " + replica.getShard().id() + " is damaged or not copied yet at node "
                         + node.id());
+    }
+
+    /** The gate hides an undecided write inside a gap, although the limits of its own session may cover it. */
+    private static @Nullable MissingWrites addGapWrites(
+            @Nullable MissingWrites known, OriginStream stream, Context context, long locator, long locatorMask) {
+        UndecidedGapWrites writes = stream.getGapWriteIndex();
+        var dots = new ArrayList<Dot>();
+        for (ListedDots.Series series : writes.getDots().getSeries(locator, locatorMask)) {
+            if (matchesLocator(series.getFirst(), locator, locatorMask)) {
+                series.visitLatestDots(
+                        Long.MIN_VALUE,
+                        context.getLimit(stream.getOrigin()),
+                        dot -> writes.isUndecided(dot) && !context.listsWrite(dot),
+                        dots::add);
+            }
+        }
+        return addDots(known, dots, true);
+    }
+
+    private static @Nullable MissingWrites addDots(@Nullable MissingWrites known, List<Dot> dots, boolean required) {
+        MissingWrites missing = known;
+        for (Dot dot : dots) {
+            missing = MissingWrites.addDot(missing, dot, required);
+        }
+        return missing;
     }
 
     /** The replica's own gaps reach the gap table only after its watermarks have passed them. */
@@ -246,7 +265,6 @@ final class ReadPrecondition {
             long locator,
             long locatorMask,
             boolean lastResort) {
-        MissingWrites missing = known;
         boolean required = !lastResort || replica.findStreamBehind(context) != null;
         MissedChanges missed = replica.getMissedChanges();
         var dots = new ArrayList<Dot>();
@@ -255,18 +273,13 @@ final class ReadPrecondition {
                 collectLackedDots(replica, context, series, Long.MAX_VALUE, dots);
             }
         }
-        boolean isOnePartition = Locator.toPartition(~locatorMask) == 0;
-        ListedDots undecided = missed.getUndecidedDots();
-        for (ListedDots.Series series : isOnePartition ? undecided.getSeries(locator) : undecided.getAllSeries()) {
+        for (ListedDots.Series series : missed.getUndecidedDots().getSeries(locator, locatorMask)) {
             Dot first = series.getFirst();
             if (matchesLocator(first, locator, locatorMask)) {
                 collectLackedDots(replica, context, series, context.getLimit(first.origin()), dots);
             }
         }
-        for (Dot dot : dots) {
-            missing = MissingWrites.addDot(missing, dot, required);
-        }
-        return missing;
+        return addDots(known, dots, required);
     }
 
     /** Of the writes of one key, the latest decides the read: a version that supersedes it supersedes them all. */

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Indexes the dots of {@link MissedChanges} by partition and position. A hot key has thousands, and is also read most often, so a read
+ * Indexes the dots of {@link MissedChanges} or {@link UndecidedGapWrites} by partition and position. A hot key has thousands, and is also read most often, so a read
  * must not visit them all. Immutable.
  */
 public final class ListedDots {
@@ -111,8 +111,9 @@ public final class ListedDots {
         return dots;
     }
 
-    public List<Series> getAllSeries() {
-        return allSeries;
+    /** Returns at least the series whose locators equal {@code locator} in the bits of {@code locatorMask}. */
+    public List<Series> getSeries(long locator, long locatorMask) {
+        return Locator.toPartition(~locatorMask) == 0 ? getSeries(locator) : allSeries;
     }
 
     /** Returns the series in the partition of {@code locator}. */
