@@ -50,8 +50,7 @@ The guard keeps the writes below that version from being acknowledged, as for V5
 
 ## What remains
 
-A restart can commit a failed write between a base and a raised result. The result wins, as it must, but [a get can return that write first](bugs/failed_write_is_read_before_its_transaction.md), although the transaction has not seen it.
-The simulator's checkers report this as an overwritten version, and have no exemption for it.
+A restart can commit a failed write between a base and a raised result. It [does so only once that result is visible](bugs/failed_write_is_read_before_its_transaction.md), so no get returns the write.
 
 Continuous batches from a distant site, beside continuous puts of one of their keys, can make every round of a transaction on those keys report a conflict. So can continuous puts from two sites while a member is down. It is then refused after 2 s.
 

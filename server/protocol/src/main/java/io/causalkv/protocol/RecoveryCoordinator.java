@@ -64,7 +64,11 @@ final class RecoveryCoordinator {
         verifier = new DiskVerifier(node, peers, frontier);
         snapshots = new SnapshotDetector(node, verifier);
         resumer = new StreamResumer(node, peers);
-        gapCloser = new GapCloser(node, peers, dots -> localDelivery.accept(new PeerMessage.ForwardDependencies(dots)));
+        gapCloser = new GapCloser(
+                node,
+                peers,
+                frontier::isReporting,
+                dots -> localDelivery.accept(new PeerMessage.ForwardDependencies(dots)));
         changes = new ChangedPartitions(node, peers);
         repair = new RangeRepair(node, peers, changes);
         salvageFinisher = new SalvageFinisher(node, maps, frontier);

@@ -23,6 +23,7 @@ import io.causalkv.protocol.state.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,9 @@ public final class Leadership {
 
     /** The stream positions of the open decisions that have committed, in that order. */
     private final SequencedMap<Long, Long> positionsByDecisionId = new LinkedHashMap<>();
+
+    /** C13: the open decisions with a guard that a member may not have voted on. It may have a conflicting write. */
+    private final Set<Long> partlyVotedIds = new HashSet<>();
 
     /** The decisions that the next round removes. */
     private final List<Long> removedIds = new ArrayList<>();
@@ -177,6 +181,9 @@ public final class Leadership {
         List<Decision> decisions = recovered.decisions();
         closedGuards.recoverGuards(recovered.guards());
         decisions.forEach(this::addDecision);
+        decisions.stream()
+                .filter(decision -> decision.guard() != null)
+                .forEach(decision -> partlyVotedIds.add(decision.id()));
         lastDecisionId = decisions.stream().mapToLong(Decision::id).max().orElse(0);
         rounds.startRound(
                 RegisterChange.createWhole(new RegisterVersion(ballot, sequence), decisions)
@@ -216,6 +223,8 @@ public final class Leadership {
         var closedIds = positionsByDecisionId.entrySet().stream()
                 .takeWhile(published -> isCommittedAtQuorum(published.getValue()))
                 .filter(published -> !isPendingExtension(published.getKey(), published.getValue()))
+                .filter(published ->
+                        !partlyVotedIds.contains(published.getKey()) || voters.isResultVisible(published.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
         for (long decisionId : closedIds) {
@@ -313,6 +322,11 @@ public final class Leadership {
             if (proposal.request.hasDecision() && reports.stream().allMatch(WriteReport::isEmpty)) {
                 if (hasRequiredVotes(proposal, votesByVoterId.keySet())) {
                     validatedIds.add(proposal.request.decisionId());
+                    if (proposal.request.guard() != null
+                            && votesByVoterId.size()
+                                    < getReplica().getShard().members().size()) {
+                        partlyVotedIds.add(proposal.request.decisionId());
+                    }
                 } else {
                     voters.recordMissingVote();
                 }
@@ -367,6 +381,7 @@ public final class Leadership {
         Decision removed = Objects.requireNonNull(decisionsById.remove(decisionId), "the decision is not open");
         registerBytes -= removed.getByteCount();
         removedIds.add(decisionId);
+        partlyVotedIds.remove(decisionId);
         return removed;
     }
 

@@ -103,6 +103,17 @@ public final class VoterSelector {
                 });
     }
 
+    /** Returns whether every member that follows the frontier shows this node's entry at {@code position}. */
+    boolean isResultVisible(long position) {
+        return isCoveredByFrontier(position)
+                && group.peerIds().stream().allMatch(peerId -> {
+                    PeerMonitor.ReceivedStatus received = group.peers().findReceivedStatus(peerId);
+                    return (received != null && received.status().frontierLimit() >= position)
+                            || !group.peers().isResponsive(peerId)
+                            || !frontier.getReportingNodes().contains(peerId);
+                });
+    }
+
     /** Records that a round has ended without a vote that its decision needed. */
     void recordMissingVote() {
         incompleteUntilMicros = node.getMonotonicMicros() + MISSING_VOTE_TIMEOUT_COUNT * node.getTimeoutMicros();

@@ -20,6 +20,8 @@ final class RegisterStatus {
                     ReplicaStatus.FIRST_CONFLICT_TAG + stream.getOrigin(),
                     WriteConflicts.findConflictPosition(node, replica, stream));
         }
+        extended =
+                extended.withExtension(ReplicaStatus.GAP_CONFLICT_TAG, WriteConflicts.findGapConflictPosition(replica));
         if (!FeatureLevels.hasLevel6(node.getMap())) {
             return extended;
         }

@@ -35,8 +35,11 @@ public final class WriteConflicts {
         GuardIndex guards = replica.getRegisterState().getGuards();
         Version version = items.getFirst().version();
         return guards.mayHaveConflicts(version.timestamp() - 1)
-                && isGuardable(node, items)
-                && guards.conflictsWith(items);
+                && isClientWrite(node, items)
+                // C13: a resubmission can have any age.
+                && (version.timestamp() > computeHorizon(node)
+                        ? guards.conflictsWith(items)
+                        : guards.conflictsWithOpenDecision(items));
     }
 
     /** Returns whether guards apply to the write of {@code items}. */
@@ -77,6 +80,24 @@ public final class WriteConflicts {
             write = stream.findNextWrite(write.getPosition());
         }
         return write == null ? 0 : write.getPosition();
+    }
+
+    /**
+     * C13: returns the lowest position of an undecided write inside a gap that conflicts with an open decision, or 0. Its commit would show
+     * it before a result that has not seen it.
+     */
+    public static long findGapConflictPosition(Replica replica) {
+        GuardIndex guards = replica.getRegisterState().getGuards();
+        return !replica.hasGap()
+                ? 0
+                : replica.getStreams().stream()
+                        .flatMap(stream -> stream.getUndecidedGapWrites().stream())
+                        .filter(write -> !write.getEntry().isResult()
+                                && guards.conflictsWithOpenDecision(
+                                        write.getEntry().items()))
+                        .mapToLong(UnsettledWrite::getPosition)
+                        .min()
+                        .orElse(0);
     }
 
     /** Returns {@code position}, lowered below {@code conflictPosition} unless that is 0. */

@@ -97,6 +97,15 @@ final class ReadPrecondition {
                 missing = addGapWrites(missing, stream, context, locator, locatorMask);
             }
         }
+        if (lastResort && replica.hasGap() && replica.getRegisterState().mayLackResults()) {
+            // C13: a transaction may have replaced such a write unseen, while this node was down.
+            for (UnsettledWrite write : replica.listOwnGapWrites()) {
+                Dot dot = write.toDot();
+                if (write.isCommitted() && matchesLocator(dot, locator, locatorMask) && !context.listsWrite(dot)) {
+                    missing = MissingWrites.addDot(missing, dot, true);
+                }
+            }
+        }
         if (!replica.getMissedChanges().isEmpty()
                 && (replica.findStreamBehind(state.getFrontier()) != null
                         || replica.findStreamBehind(context) != null)) {

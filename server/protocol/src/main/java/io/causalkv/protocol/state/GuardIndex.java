@@ -48,6 +48,13 @@ public final class GuardIndex {
                 || hasConflict(stagedByPartition.get(partition), writes);
     }
 
+    /** As {@link #conflictsWith}, without the guards of closed decisions. */
+    public boolean conflictsWithOpenDecision(List<WriteItem> writes) {
+        long partition = Locator.toPartition(writes.getFirst().key().getLocator());
+        return hasConflict(openByPartition.get(partition), writes)
+                || hasConflict(stagedByPartition.get(partition), writes);
+    }
+
     /** Indexes the guards of {@code register} anew. */
     void indexRegister(Register register) {
         closedByPartition.clear();

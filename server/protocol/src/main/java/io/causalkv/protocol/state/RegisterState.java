@@ -30,6 +30,9 @@ public final class RegisterState {
     /** See {@link #findForgottenThrough}. Not logged. */
     private long forgottenThrough;
 
+    /** See {@link #mayLackResults}. Not logged. */
+    private boolean mayLackResults = true;
+
     private @Nullable TaggedFields statusFields;
 
     public Register getRegister() {
@@ -65,6 +68,15 @@ public final class RegisterState {
 
     public void recordLoggedAnswers() {
         hasLoggedAnswers = true;
+    }
+
+    /** C13: returns whether the replica may not show the results of closed decisions yet. Kept up only while it has a gap. */
+    public boolean mayLackResults() {
+        return mayLackResults;
+    }
+
+    public void setMayLackResults(boolean value) {
+        mayLackResults = value;
     }
 
     /** Returns the register's part of {@link ReplicaStatus#extensions}. */

@@ -72,7 +72,11 @@ final class GuardBuilder {
                 .map(write -> Guard.Item.of(write, Objects.requireNonNull(basesByKey.get(write.key())), seed))
                 .toList();
         Guard guard = Guard.createGuard(writes.getFirst().key(), seed, items);
-        return guard != null && guard.computeMaxTimestamp() > WriteConflicts.computeHorizon(node) ? guard : null;
+        // C13: a member that has been down for longer can still commit the writes above the watermark of its stream.
+        long horizon = Math.min(
+                WriteConflicts.computeHorizon(node),
+                replica.getMinComplete() - node.config().maxVersionAgeMicros());
+        return guard != null && guard.computeMaxTimestamp() > horizon ? guard : null;
     }
 
     private Version computeUnraisedVersion(WriteItem write, PartitionRows rows, long timeMicros) {

@@ -29,6 +29,8 @@ import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.support.ScriptedCluster;
 import io.causalkv.simulator.support.TransactionCluster;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -347,26 +349,68 @@ class GuardTest {
         assertValues("transaction", "transaction");
     }
 
-    /** The restart commits the put while nobody knows the outcome of the transaction, whose leader has failed after its round. */
-    @Test
-    void isExpectedToFailToHideAFailedPutThatARecoveredTransactionHasNotSeen() {
+    /** The origin returns while nobody knows the outcome of the transaction. After 50 s, the put is older than any closed guard. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "50, true", "0, false"})
+    void hidesAFailedPutThatAnUnpublishedTransactionHasNotSeen(int delaySeconds, boolean stopsLeader) {
         Request.Write failedPut = cluster.createWrite(PRICE, "failed");
-        logAndCrash(failedPut, 2 * SECOND);
+        logAndCrash(failedPut, (delaySeconds + 2) * SECOND);
+        cluster.runFor(delaySeconds * SECOND);
         cluster.setDropFilter((senderId, _, message) -> senderId != 0 && message instanceof PeerMessage.Consensus);
-        var bounds = new AttemptBounds(failedPut.version().timestamp(), 0, 0);
+        cluster.startRequest(0, createSwap(failedPut));
+        cluster.runFor(100 * MILLISECOND);
+        if (stopsLeader) {
+            cluster.injectFault(NodeAction.KILL, 60 * SECOND, 0);
+        }
+        assertFailedPutStaysHidden(6 * SECOND);
+
+        cluster.setDropFilter((_, _, _) -> false);
+        assertFailedPutStaysHidden(5 * SECOND);
+        assertThat(cluster.getValue(1, PRICE, Context.EMPTY)).isEqualTo("transaction");
+        assertThat(cluster.getValue(2, PRICE, Context.EMPTY)).isEqualTo("transaction");
+    }
+
+    /** The put commits while its origin cannot copy the result that it has missed. */
+    @Test
+    void hidesAFailedPutAtItsOriginUntilThatHasCaughtUp() {
+        Request.Write failedPut = cluster.createWrite(PRICE, "failed");
+        logAndCrash(failedPut, 5 * SECOND);
+        assertThat(toOutcome(cluster.sendRequest(0, createSwap(failedPut))).isApplied())
+                .isTrue();
+        cluster.runFor(2 * SECOND);
+        cluster.injectFault(NodeAction.KILL, 12 * SECOND, 0);
+        cluster.setDropFilter((_, receiverId, message) ->
+                receiverId == 2 && message.unwrapContent() instanceof PeerMessage.TransferChunk);
+
+        assertFailedPutStaysHidden(10 * SECOND);
+
+        cluster.setDropFilter((_, _, _) -> false);
+        assertFailedPutStaysHidden(5 * SECOND);
+        cluster.assertValueEverywhere(PRICE, "transaction");
+    }
+
+    private Request.Transact createSwap(Request.Write failedPut) {
         var swap = new Transaction(
                 List.of(new Condition.ValueEquals(PRICE, encodeText("put"))),
                 List.of(new Step.Put(PRICE, encodeText("transaction"))));
-        cluster.startRequest(0, new Request.Transact(0, swap, Context.EMPTY, 0, bounds));
-        cluster.runFor(100 * MILLISECOND);
-        cluster.injectFault(NodeAction.KILL, 60 * SECOND, 0);
-        cluster.runFor(6 * SECOND);
+        return new Request.Transact(
+                0, swap, Context.EMPTY, 0, new AttemptBounds(failedPut.version().timestamp(), 0, 0));
+    }
 
-        assertThat(cluster.getValue(1, PRICE, Context.EMPTY)).isEqualTo("failed");
-
-        cluster.setDropFilter((_, _, _) -> false);
-        cluster.runFor(5 * SECOND);
-        assertThat(cluster.getValue(1, PRICE, Context.EMPTY)).isEqualTo("transaction");
+    /** Reads {@link #PRICE} at the nodes 1 and 2 every 10 ms, also as a last resort. */
+    private void assertFailedPutStaysHidden(long durationMicros) {
+        var replies = new ArrayList<CompletableFuture<Reply>>();
+        for (long elapsedMicros = 0; elapsedMicros < durationMicros; elapsedMicros += 10 * MILLISECOND) {
+            for (int nodeId = 1; nodeId <= 2; nodeId++) {
+                if (cluster.nodes.getNode(nodeId).isRunning()) {
+                    replies.add(cluster.startRequest(
+                            nodeId, new Request.Get(0, PRICE, Context.EMPTY, Request.ReadMode.LATEST, true)));
+                }
+            }
+            cluster.runFor(10 * MILLISECOND);
+        }
+        assertThat(replies.stream().map(reply -> reply.getNow(null)).filter(Reply.Value.class::isInstance))
+                .noneMatch(reply -> Arrays.equals(((Reply.Value) reply).value(), encodeText("failed")));
     }
 
     /** Node 2 logs {@code write}, sends it to nobody, and is down for {@code downtimeMicros}. */
