@@ -124,7 +124,7 @@ All catch-up work is 7 to 10% of a survivor's loop, so delaying it alone would r
 3. **The outage alone exceeds the survivors' capacity** by 9 to 11%. Loops are occupied for 90% of the time at all sites, and requests get 39% of their CPU time. What the outage adds to a loop is larger contexts, 7 points, nearly all
    in `ContextCodec.readNodeSet` and `writeNodeSet`, and ticks and change lists, 5 points. Of a loop's 13 to 17 µs for each request, 5 to 6 serve it. The largest cost is outside the node: a machine sends 17,000 to 23,000 packets a second through its tunnel.
 4. **A survivor can stay nearly useless for a whole outage.** In run A four nodes served 400 to 2,700 requests a second instead of 40,000, and shed 11,000 to 14,000, from 4 s after the fault until the returning nodes connected.
-   Their loops ran for 75% of the time, with iterations of 6 to 26 ms and little kernel time; the one traced in detail had no parked request and no unusual stolen time. Two had left the frontier as laggards before the fault. None was profiled, so the cause is unknown.
+   Their loops ran for 75% of the time, with iterations of 6 to 26 ms and little kernel time; the one traced in detail had no parked request and no unusual stolen time. Two had left the frontier as laggards before the fault. None was profiled; [the probable cause](outage-cpu-cost.md#the-survivors-that-served-nothing) was found later.
 5. **The first five seconds of the outage serve 2.5 to 2.7 million operations a second.** Requests fall to 28% of a loop at an unchanged cost. Ticks and change lists take 13%, and Netty's buffer allocator 9%. Compilers take half a core, and iterations take up to 7 ms.
 6. **Clients spend time on their backlog,** but are not the limit: a generator's threads run for 50 to 60% of the time. In the heal of run A, the timers of operations take 29% of that.
 

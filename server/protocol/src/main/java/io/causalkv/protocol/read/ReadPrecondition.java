@@ -53,9 +53,11 @@ final class ReadPrecondition {
         }
         var added = new ArrayList<Dot>();
         for (ListedDots.Series series : listed) {
-            Dot first = series.getFirst();
-            OriginStream stream = replica.findStream(first.origin());
-            if (stream != null && first.hasDigest() && matchesLocator(first, locator, locatorMask)) {
+            Dot first = series.first();
+            OriginStream stream = first.hasDigest() && matchesLocator(first, locator, locatorMask)
+                    ? replica.findStream(first.origin())
+                    : null;
+            if (stream != null) {
                 series.visitDots(
                         findHeldPosition(replica, stream),
                         stream.getReceived(),
@@ -137,7 +139,7 @@ final class ReadPrecondition {
         UndecidedGapWrites writes = stream.getGapWriteIndex();
         var dots = new ArrayList<Dot>();
         for (ListedDots.Series series : writes.getDots().getSeries(locator, locatorMask)) {
-            if (matchesLocator(series.getFirst(), locator, locatorMask)) {
+            if (matchesLocator(series.first(), locator, locatorMask)) {
                 series.visitLatestDots(
                         Long.MIN_VALUE,
                         context.getLimit(stream.getOrigin()),
@@ -278,12 +280,12 @@ final class ReadPrecondition {
         MissedChanges missed = replica.getMissedChanges();
         var dots = new ArrayList<Dot>();
         for (ListedDots.Series series : missed.getDots().getSeries(locator)) {
-            if (matchesLocator(series.getFirst(), locator, locatorMask)) {
+            if (matchesLocator(series.first(), locator, locatorMask)) {
                 collectLackedDots(replica, context, series, Long.MAX_VALUE, dots);
             }
         }
         for (ListedDots.Series series : missed.getUndecidedDots().getSeries(locator, locatorMask)) {
-            Dot first = series.getFirst();
+            Dot first = series.first();
             if (matchesLocator(first, locator, locatorMask)) {
                 collectLackedDots(replica, context, series, context.getLimit(first.origin()), dots);
             }
@@ -294,7 +296,7 @@ final class ReadPrecondition {
     /** Of the writes of one key, the latest decides the read: a version that supersedes it supersedes them all. */
     private static void collectLackedDots(
             Replica replica, Context context, ListedDots.Series series, long lastPosition, List<Dot> output) {
-        OriginStream stream = replica.findStream(series.getFirst().origin());
+        OriginStream stream = replica.findStream(series.first().origin());
         if (stream != null) {
             series.visitLatestDots(
                     findHeldPosition(replica, stream),

@@ -21,13 +21,12 @@ public final class ListedDots {
 
     static final ListedDots EMPTY = new ListedDots(List.of());
 
-    /** The dots with one locator, origin and {@link SortKeyDigest#removePosition kind of digest}. {@code ascending} is not empty. */
-    public record Series(List<Dot> ascending) {
-        /** Returns a dot that has the locator, the origin and the kind of digest of all. */
-        public Dot getFirst() {
-            return ascending.getFirst();
-        }
-
+    /**
+     * The dots with one locator, origin and {@link SortKeyDigest#removePosition kind of digest}.
+     *
+     * @param first the lowest, by which a read rules out most series without a cache miss in {@code ascending}
+     */
+    public record Series(Dot first, List<Dot> ascending) {
         /** Passes the dots in {@code (afterPosition, lastPosition]} that {@code filter} accepts to {@code visitor}. */
         public void visitDots(long afterPosition, long lastPosition, Predicate<Dot> filter, Consumer<Dot> visitor) {
             visitDescending(afterPosition, lastPosition, filter, visitor, false);
@@ -37,11 +36,7 @@ public final class ListedDots {
         public void visitLatestDots(
                 long afterPosition, long lastPosition, Predicate<Dot> filter, Consumer<Dot> visitor) {
             visitDescending(
-                    afterPosition,
-                    lastPosition,
-                    filter,
-                    visitor,
-                    !SortKeyDigest.dependsOnPosition(getFirst().digest()));
+                    afterPosition, lastPosition, filter, visitor, !SortKeyDigest.dependsOnPosition(first.digest()));
         }
 
         private void visitDescending(
@@ -88,10 +83,10 @@ public final class ListedDots {
         int startIndex = 0;
         for (int index = 1; index <= dots.size(); index++) {
             if (index == dots.size() || SERIES_ORDER.compare(dots.get(startIndex), dots.get(index)) != 0) {
-                var series = new Series(dots.subList(startIndex, index));
+                var series = new Series(dots.get(startIndex), dots.subList(startIndex, index));
                 allSeries.add(series);
                 seriesByPartition
-                        .computeIfAbsent(Locator.toPartition(series.getFirst().locator()), _ -> new ArrayList<>(1))
+                        .computeIfAbsent(Locator.toPartition(series.first().locator()), _ -> new ArrayList<>(1))
                         .add(series);
                 startIndex = index;
             }

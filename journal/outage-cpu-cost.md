@@ -1,0 +1,62 @@
+# The CPU time that an outage and a heal add
+
+**The problem:** [at the full size](time-at-full-size.md#the-bottlenecks-in-order), gap checks took 21% of a survivor's loop in the heal, and the codec of contexts 12 to 14% in the outage.
+Four survivors served almost nothing for a whole outage, for an unknown reason.
+
+**The decision:** no read scans a collection whose size depends on the fault. Each such collection has an index, which is built on demand, once for each change. No answer, message or format changes.
+
+## Each change alone
+
+Microbenchmarks on one thread, by its CPU time, on a shared host with a load of 20 to 45. A cell has the median of three alternating runs of 29672653 and 98b57afe; a run is the best of seven repetitions, and runs differ by up to a factor of two.
+A third of the nodes have rebooted, each with a gap in 18 shards. Their ids are random, and the context has two caps and two dots. The benchmarks are not in the repository.
+
+| operation | change | 128 nodes, 720 gaps | 1,000 nodes, 5,994 gaps |
+| --- | --- | --- | --- |
+| `truncateFrontier`, once or twice a request | merged intervals (`PositionIntervals`), cached for each frontier | 1,341 → 43 ns | 9,810 → 52 ns |
+| `isPassedBy`, for a read that a client may cache | only the first range of each origin, and an early exit | 3,206 → 6 ns | 34,579 → 4 ns |
+| `containsDot`, for each dot | merged intervals of each origin (`RangeIndex`) | 36 → 8 ns | 63 → 7 ns |
+| `addGapDots` and `addOperandDots`, several times a request | no list of operands, union of caps or filter of dots | 139 → 88 ns | 241 → 137 ns |
+| writing a context of 120 or 592 bytes | cached encodings of node sets (`NodeSetCodec`) | 321 → 147 ns | 1,966 → 249 ns |
+| reading it | the same | 516 → 196 ns | 2,860 → 368 ns |
+| `lowerFrontier`, twice a tick | an array instead of a map, and one cap for each limit | 18 → 5.8 µs | 179 → 22 µs |
+| `includesGaps` for an outdated copy, for each origin in a message | a linear merge, and explicit `equals` methods | 3.2 → 1.2 µs | 4.1 → 0.9 µs |
+| closing one range, with the new table's `UnverifiedLimits` | a linear merge, and reuse of an unchanged list | 43 → 29 µs | 333 → 338 µs |
+| adding one skipped range, likewise | the same | 39 → 22 µs | 427 → 252 µs |
+
+The codec's figures are for cache hits. A miss costs more than before, since it also encodes the set; that was not measured. The caches take at most about 4 MiB in a process, also in a Java client.
+
+A change of the table is still linear in its size. In a simulated heal of 1,008 nodes, changes took about a quarter of the protocol's time, which was under 2% of a core for each node. So they were not made incremental.
+
+Three changes have no figure of their own. `LostWriteCheck` now tests each dot in an index before it lists ranges. `GapExchange` lists the changes once for all nodes of a site.
+And a read no longer computes the dot of every undecided write inside its shard's gaps (`UndecidedGapWrites`), which was found by reading.
+
+## The survivors that served nothing
+
+A node that is behind when its peers fail fetches their [witnesses'](../docs/frontier.md#witnesses) lists, and keeps them until the peers return. **Every read scanned all listed writes of its partition, and all undecided ones of the shard.**
+A hot key has the most of those, and is read most often. That fits the report: two of the four nodes had been laggards, the loops had little kernel time and no parked request, and it ended when the returning nodes connected.
+Those nodes had no profile, so **the cause is reproduced, but not proven for that run.**
+
+`ListedDots` groups the dots by key and origin, in position order. A read skips those that the replica holds, and takes only the latest missing write of its key, because a version that supersedes that one supersedes all.
+
+| experiment, one run each | before | after |
+| --- | --- | --- |
+| simulator, 132 nodes, 15 of them slow or paused at the fault: samples in gets during the outage | 945 | 198 |
+| the same, in all of the product's code | 3,447 | 1,908 |
+| 12 processes at 150,000 ops/s, one paused from 3 s before the fault until 1 s after it: the lists' share of the request path, on the worst node | 52% | 24% |
+
+The processes had too few cores, and different amounts in the two runs, so their throughput says nothing. Most of the remaining 24% was the lookup of the partition and of each series' first dot, which the series now holds itself.
+
+**What remains:** the digest of a sort key depends on the position, so a read of a hot item *with* a sort key still visits each of its missing writes. So does any read for the listed writes that the replica has without their decision.
+
+**Wrong guesses:** repeated catch-ups, each of which walks the source's row cache; and unmet requirements, which each append scans. The simulator had no transfer after the first seconds of the outage, and no unmet requirement in any sample.
+
+## Not adopted
+
+- **Reading a variable-length integer as one word** changed the decoding of a context by less than the noise, in three alternating runs.
+- **Retrying a write that lacks a follower only every 100 ms** delays those writes. All retries took 2.5% of the survivors' loops in a heal of 24 processes, which is the share to which `ParkedRequests` limits them.
+- **Change lists** are already incremental, except on the tick after a handoff has committed a write. They took 1.5 to 2.5% of the loops of 12 and 24 processes, about half of it for sending and compression.
+
+## How the equivalence was checked
+
+`GapIndexTest`, `NodeSetCodecTest`, `ListedDotsTest` and `UndecidedGapWritesTest` compare each index with a scan. 180 seeds, a third of them with old images or lost disks, had the same digest of events before and after the changes up to 98b57afe.
+So had outages of 132 nodes, one with laggards. About 100,000 random changes of gap tables gave the same tables and lookups in both versions.
