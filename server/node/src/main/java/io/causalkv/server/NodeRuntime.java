@@ -159,6 +159,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         }
         publishMap();
         loop.flushOutputs();
+        loop.runBackgroundTasks(admission.scheduler().hasWaitingRequests());
         long nowNanos = loop.refreshTime();
         batching.finishIteration(nowNanos);
         loop.setPollInterval(batching.getPollIntervalNanos());

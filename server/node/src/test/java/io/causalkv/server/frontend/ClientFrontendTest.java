@@ -79,6 +79,20 @@ class ClientFrontendTest {
         assertThat(admission.scheduler().hasWaitingRequests()).isTrue();
     }
 
+    /** The bound is a minimum, so a pause of the test cannot fail it. */
+    @Test
+    void servesABacklogForAsLongAsOtherWorkHasTaken() throws InterruptedException {
+        new TestClient().sendRequests(FLOOD_COUNT, ClientFrontendTest::createRequest);
+        runIteration();
+        Thread.sleep(15);
+
+        long startNanos = System.nanoTime();
+        runIteration();
+
+        assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(15_000_000);
+        assertThat(admission.scheduler().hasWaitingRequests()).isTrue();
+    }
+
     @Test
     void shedsRequestsThatWaitedTooLongButAnswersPingsAndRecovers() {
         var client = new TestClient();

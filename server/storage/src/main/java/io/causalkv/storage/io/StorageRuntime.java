@@ -32,10 +32,12 @@ public final class StorageRuntime implements AutoCloseable {
     private final List<ExecutorService> executors = new ArrayList<>();
     private final AtomicBoolean stopped = new AtomicBoolean();
     private volatile Runnable loopWaker = () -> {};
+    private volatile Executor backgroundExecutor;
 
     public StorageRuntime(Disk disk, Executor loop, Consumer<Throwable> failureHandler) {
         this.disk = disk;
         this.loop = loop;
+        backgroundExecutor = loop;
         this.failureHandler = failureHandler;
     }
 
@@ -79,6 +81,18 @@ public final class StorageRuntime implements AutoCloseable {
     public void postUrgentCallback(Runnable callback) {
         postCallback(callback);
         loopWaker.run();
+    }
+
+    /** As {@link #postCallback}, for bulk work that client requests may precede. It may follow callbacks that are posted later. */
+    public void postBackgroundCallback(Runnable callback) {
+        if (!stopped.get()) {
+            backgroundExecutor.execute(() -> runTask(callback::run));
+        }
+    }
+
+    /** {@code executor} must run its tasks on the event loop. */
+    public void setBackgroundExecutor(Executor executor) {
+        backgroundExecutor = executor;
     }
 
     /** Any thread may run {@code waker}. */

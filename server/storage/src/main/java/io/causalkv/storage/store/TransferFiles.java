@@ -143,7 +143,7 @@ final class TransferFiles implements RangeFileStore {
                 }
                 reader.submitTask(() -> {
                     byte[] bytes = failure != null ? null : export.file() == null ? new byte[0] : readFile(maxBytes);
-                    runtime.postCallback(() -> callback.accept(bytes));
+                    runtime.postBackgroundCallback(() -> callback.accept(bytes));
                 });
             });
         }
