@@ -251,11 +251,23 @@ final class Reporter {
             for (OriginStream stream : replica.getStreams()) {
                 long position = getPosition(replica, stream);
                 long toleranceMicros = nowMicros - position > maxStallMicros ? 0 : maxStallMicros / 2;
-                if (position < Math.min(nowMicros, frontier.getLimit(stream.getOrigin())) - toleranceMicros) {
+                if (position < Math.min(nowMicros, estimateLimit(replica, stream.getOrigin())) - toleranceMicros) {
                     return true;
                 }
             }
             return !replica.isInitialized();
+        }
+
+        /**
+         * Returns the frontier's limit of {@code origin}. A node that has just returned knows only an old frontier, but the current one
+         * follows each live origin. Two replicas that did not count as passed would make the origin's uplink look slow.
+         */
+        private long estimateLimit(Replica replica, int origin) {
+            long limit = frontier.getLimit(origin);
+            boolean isFrontierOld = lagsByShardId == null || frontier.getTimestamp() < reportingSinceMicros;
+            return isFrontierOld && origin != node.id() && isAwaited(replica, origin)
+                    ? Math.max(limit, nowMicros - node.getTimeoutMicros())
+                    : limit;
         }
 
         /** The limit doubles for a replica that already bounds the frontier, as a hysteresis. */
