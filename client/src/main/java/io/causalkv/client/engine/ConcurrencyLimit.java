@@ -17,6 +17,9 @@ final class ConcurrencyLimit {
     private static final long MIN_WINDOW_MICROS = 100_000;
     private static final int MIN_SAMPLE_COUNT = 4;
 
+    /** A reply with less delay has met no queue that the node would shed, so the limit grows at once even after congestion. */
+    private static final long UNQUEUED_DELAY_MICROS = 25_000;
+
     /** After this many windows without congestion, the limit doubles in each round trip instead of growing slowly. */
     private static final int RECOVERY_WINDOW_COUNT = 10;
 
@@ -58,10 +61,15 @@ final class ConcurrencyLimit {
         standingDelayMicros = Math.min(standingDelayMicros, delay);
         if (inFlightCount + 1 >= limit
                 && limit < MAX_LIMIT
-                && !isCongested()
-                && delay < MAX_STANDING_DELAY_MICROS / 4) {
+                && shedCount == 0
+                && delay < (isCongested() ? UNQUEUED_DELAY_MICROS : MAX_STANDING_DELAY_MICROS / 4)) {
             limit++;
         }
+    }
+
+    /** Starts again from the minimum, because the node has restarted and its capacity is unknown. */
+    void resetToMinimum() {
+        limit = MIN_LIMIT;
     }
 
     void recordShedRequest(int inFlightCount) {

@@ -31,6 +31,7 @@ final class Dispatcher {
     final TimerTable<Operation> operations = new TimerTable<>();
     final AttemptBudget retryBudget = new AttemptBudget(0.2, 100, 2000);
     final HedgePolicy hedges = new HedgePolicy();
+    final WriteProbes writeProbes = new WriteProbes();
     final TokenKeyFetcher tokenKeys = new TokenKeyFetcher();
     final ReadCache cache = new ReadCache(this);
     final ArrivalMargin arrivalMargin;

@@ -52,6 +52,7 @@ final class NodeLink {
     private final Dispatcher dispatcher;
     private final SilenceDetector silence = new SilenceDetector();
     private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
+    private final MedianDelay medianDelay = new MedianDelay();
     final LinkQueue queue = new LinkQueue(concurrency);
 
     private @Nullable Connection connection;
@@ -198,7 +199,9 @@ final class NodeLink {
 
     /** Returns by how much a request sent now is likely to be late. */
     long getDelayMicros() {
-        return Math.max(silence.getSilenceMicros(), concurrency.getStandingDelayMicros());
+        return Math.max(
+                silence.getSilenceMicros(),
+                Math.max(medianDelay.getExcessMicros(), concurrency.getStandingDelayMicros()));
     }
 
     /** Returns the cost of using this node now. Measured round trips are left out, so that noise changes no route. */
@@ -289,6 +292,7 @@ final class NodeLink {
         }
         silence.handleTick(nowMicros, elapsedMicros);
         concurrency.handleTick(elapsedMicros, getRoundTripMicros());
+        medianDelay.handleTick(elapsedMicros);
         queue.handleTick(elapsedMicros);
         if (silence.getSilenceMicros() >= CONNECTION_TIMEOUT_MICROS) {
             failConnection(
@@ -404,6 +408,7 @@ final class NodeLink {
                 refreshState(nowMicros);
             }
             if (refusal.code() == ErrorCode.RECOVERING) {
+                medianDelay.recordDelay(UNRESPONSIVE_MICROS);
                 markReturning(nowMicros);
             }
             attempt.lastResort |= refusal.refusesLastResort();
@@ -415,7 +420,9 @@ final class NodeLink {
                     refusal.code() == ErrorCode.WRITE_ABORTED,
                     nowMicros);
         } else {
-            concurrency.recordReply(nowMicros - attempt.sentMicros - attempt.expectedMicros, inFlightCount);
+            long delayMicros = nowMicros - attempt.sentMicros - attempt.expectedMicros;
+            concurrency.recordReply(delayMicros, inFlightCount);
+            medianDelay.recordDelay(delayMicros);
             attempt.operation.handleAttemptSuccess(attempt, reply);
         }
         drainQueue(nowMicros);
@@ -436,6 +443,9 @@ final class NodeLink {
         }
         if (state.siteIndependent()) {
             dispatcher.links.enableSharing();
+        }
+        if (!ready && (!state.available() || dispatcher.view.hasJustReturned(node.id(), nowMicros))) {
+            concurrency.resetToMinimum();
         }
         if (failure != null || (!ready && !state.available())) {
             markReturning(nowMicros);

@@ -152,6 +152,14 @@ abstract class Operation {
         return false;
     }
 
+    /** Returns whether the first attempt of a pass may be sent or queued now. If not, it is asked again later. */
+    boolean tryStartPass(Shard target, long nowMicros) {
+        return true;
+    }
+
+    /** Called when no replica has accepted the operation in a pass, and another pass will follow. */
+    void recordRefusedPass(Shard target, long nowMicros) {}
+
     /** Returns whether another attempt may follow one that may have run. */
     boolean isIdempotent() {
         return true;

@@ -27,6 +27,10 @@ final class QueuePolicy {
             operation.queueLink = link;
             link.queue.enqueueOperation(operation);
         }
+        if (!link.isAvailable() && !operation.hasAttemptInFlight()) {
+            // The pass must not depend on a node that may stay saturated and unavailable for seconds.
+            operation.triedMask &= operation.lastingRefusalMask;
+        }
         long minMicros = 2 * Operation.RECHECK_MICROS;
         // The recheck that ends the wait must not be late, or the queue would send a request that has no time for its
         // reply.
@@ -46,8 +50,8 @@ final class QueuePolicy {
     static void handleTimer(Operation operation, NodeLink link, long nowMicros) {
         long timeoutMicros = operation.dispatcher.config.timeoutMicros();
         if (link.isOverloadTransient(nowMicros) && nowMicros < getLatestSendMicros(operation)) {
-            // A replica that has shed the operation may have recovered before this one.
-            operation.triedMask &= ~operation.shedMask;
+            // A replica that has refused the operation may have recovered before this one.
+            operation.triedMask &= operation.lastingRefusalMask;
             Router.routeAttempt(operation, nowMicros);
         } else if (nowMicros >= operation.deadlineMicros
                 || nowMicros - operation.queuedMicros > link.queue.getMaxQueueWaitMicros(timeoutMicros)) {

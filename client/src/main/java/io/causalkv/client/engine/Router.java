@@ -64,6 +64,9 @@ final class Router {
         } else if (!link.isAvailable() && operation.isAwaitingResponsiveNode()) {
             // A node that is catching up would refuse the hedge.
             operation.setTimer(nowMicros + operation.getRecheckMicros(2 * Operation.RECHECK_MICROS));
+        } else if (operation.triedMask == 0 && !operation.tryStartPass(target, nowMicros)) {
+            QueuePolicy.leaveQueue(operation);
+            operation.setTimer(nowMicros + operation.getRecheckMicros(2 * Operation.RECHECK_MICROS));
         } else if (link.isSaturated() && !QueuePolicy.mayBypassQueue(operation, link, nowMicros)) {
             QueuePolicy.waitForCapacity(operation, link, nowMicros);
         } else if (!OutagePolicy.isSoleSurvivor(operation, target, route, link, nowMicros)) {
@@ -160,6 +163,7 @@ final class Router {
             operation.setTimer(nowMicros + ClientEngine.TICK_MICROS);
         } else if (obstacle == null || operation.hasAttemptInFlight()) {
             operation.budgetRequired = operation.triedMask != 0;
+            operation.recordRefusedPass(target, nowMicros);
             // A replica whose refusal lasts is not asked again while another one's answer is outstanding.
             operation.triedMask = operation.isAwaitingResponsiveNode() ? operation.lastingRefusalMask : 0;
             operation.startBackoff(nowMicros);

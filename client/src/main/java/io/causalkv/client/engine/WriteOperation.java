@@ -48,6 +48,9 @@ final class WriteOperation extends Operation {
     private boolean isImport;
     private boolean mayBeStored;
 
+    /** Whether a replica has refused this pass for the lack of a follower. */
+    private boolean lacksFollower;
+
     /** How long the first byte of the next attempt is expected to take to reach its node, at most. */
     private long transitMicros;
 
@@ -145,6 +148,21 @@ final class WriteOperation extends Operation {
     boolean isHeldBack() {
         BooleanSupplier condition = session.getWriteRetryCondition();
         return condition != null && !items.isEmpty() && !condition.getAsBoolean();
+    }
+
+    /** A write that is near its deadline is sent in any case, so that only a replica refuses it. */
+    @Override
+    boolean tryStartPass(Shard target, long nowMicros) {
+        return dispatcher.writeProbes.tryStartPass(target.id(), dispatcher.operations.getSize(), nowMicros)
+                || getAgeMicros(nowMicros) > dispatcher.config.timeoutMicros() * 3 / 4;
+    }
+
+    @Override
+    void recordRefusedPass(Shard target, long nowMicros) {
+        if (lacksFollower && dispatcher.view.isWarmingUp(nowMicros)) {
+            dispatcher.writeProbes.recordRefusal(target.id(), nowMicros);
+        }
+        lacksFollower = false;
     }
 
     @Override
@@ -270,6 +288,7 @@ final class WriteOperation extends Operation {
     @Override
     void recordAttemptFailure(ErrorCode code, boolean mayHaveRun) {
         mayBeStored |= mayHaveRun;
+        lacksFollower |= code == ErrorCode.NOT_ENOUGH_REPLICAS;
         if (code == ErrorCode.DEADLINE_PASSED) {
             long nowMicros = dispatcher.host.getMonotonicMicros();
             lateAttemptMicros = Math.max(lateAttemptMicros, nowMicros - sentMicros);
@@ -293,6 +312,7 @@ final class WriteOperation extends Operation {
 
     @Override
     void completeOperation(Reply reply) {
+        dispatcher.writeProbes.recordSuccess(Objects.requireNonNull(shard).id());
         session.applyReply(context, ((Reply.Done) reply).context());
         callback.handleSuccess(getVersion());
     }
