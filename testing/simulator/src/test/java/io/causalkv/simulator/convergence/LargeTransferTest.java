@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 2 returns from an outage, and is sent many bytes. */
@@ -51,6 +52,45 @@ final class LargeTransferTest {
         waitForRows(keys, 10 * SECOND);
 
         assertThat(recorder.maxUnconfirmedBytes).isBetween(2L * MIB, 10L * MIB);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40000, 2", "200000, 8"})
+    void widensTheWindowWithTheRoundTrip(int roundTripMicros, int expectedChunkCount) {
+        int valueBytes = 64 << 10;
+        startCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2)), 1, roundTripMicros),
+                ScriptedCluster.createConfig(30 * SECOND, valueBytes, 2));
+        List<Key> keys = ScriptedCluster.KEYS.subList(0, 40);
+        writeDuringOutage(keys, valueBytes);
+
+        cluster.getNode(2).startNode();
+        waitForRows(keys, 20 * SECOND);
+
+        assertThat(recorder.maxUnconfirmedBytes / valueBytes).isEqualTo(expectedChunkCount);
+    }
+
+    @Test
+    void requestsTheDeferredRowsOfItsShardsFromDifferentSources() {
+        startCluster(
+                ScriptedCluster.createMap(Collections.nCopies(4, List.of(0, 1, 2))),
+                ScriptedCluster.createConfig(30 * SECOND, 1, 2));
+        writeDuringOutage(ScriptedCluster.KEYS, 100);
+        var sourceIds = new ArrayList<Integer>();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                if (message instanceof PeerMessage.RangeRequest) {
+                    sourceIds.add(receiverId);
+                }
+                return message;
+            }
+        });
+
+        cluster.getNode(2).startNode();
+        waitForRows(ScriptedCluster.KEYS, 10 * SECOND);
+
+        assertThat(sourceIds).containsExactlyInAnyOrder(0, 0, 1, 1);
     }
 
     @Test

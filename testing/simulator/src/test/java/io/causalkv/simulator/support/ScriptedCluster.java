@@ -113,10 +113,14 @@ public final class ScriptedCluster {
 
     /** Further nodes take the following ids, site by site in turn. */
     public static ClusterMap createMap(List<List<Integer>> replicaSets, int nodesPerSite) {
+        return createMap(replicaSets, nodesPerSite, ROUND_TRIP_MICROS);
+    }
+
+    public static ClusterMap createMap(List<List<Integer>> replicaSets, int nodesPerSite, int roundTripMicros) {
         List<Site> sites = new ArrayList<>();
         List<Node> nodes = new ArrayList<>();
         for (int id = 0; id < SITE_COUNT; id++) {
-            var roundTrips = new ArrayList<>(Collections.nCopies(SITE_COUNT, ROUND_TRIP_MICROS));
+            var roundTrips = new ArrayList<>(Collections.nCopies(SITE_COUNT, roundTripMicros));
             roundTrips.set(id, 0);
             sites.add(new Site(id, "site" + id, "region", List.of(), roundTrips));
         }
