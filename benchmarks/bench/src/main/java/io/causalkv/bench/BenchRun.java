@@ -94,7 +94,7 @@ public final class BenchRun {
             try (ExecutorService tasks = Executors.newCachedThreadPool()) {
                 try {
                     tasks.execute(() -> evidence.collectEvidence(clock));
-                    var _ = tasks.submit(replicas::warmUpDumps);
+                    var _ = tasks.submit(replicas::warmUpLookups);
                     Future<?> progress = tasks.submit(() -> reportProgress(clock, monitor));
                     Future<?> load = tasks.submit(() -> {
                         source.runLoad(startTime, startContext, result -> {

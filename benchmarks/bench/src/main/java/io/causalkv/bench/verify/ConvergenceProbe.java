@@ -42,7 +42,6 @@ public final class ConvergenceProbe {
     /** The tracking starts this long before the first fault, and so includes the writes that are in transit then. */
     private static final long TRACKING_LEAD_MICROS = 3_000_000;
 
-    private static final int SAMPLE_KEY_COUNT = 10_000;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration STATE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -213,8 +212,7 @@ public final class ConvergenceProbe {
     private boolean compareSample(ClusterMap map, long cutoff, long clusterTime) throws InterruptedException {
         double startSeconds = getSecondsSinceHeal();
         var comparison = new ReplicaComparison(cutoff);
-        return new ReplicaReader(cluster, dataset)
-                        .readSample(map, (double) SAMPLE_KEY_COUNT / storedKeyCount, comparison)
+        return new ReplicaReader(cluster, dataset).readSample(map, comparison)
                 && evaluateComparison(comparison, startSeconds, clusterTime);
     }
 

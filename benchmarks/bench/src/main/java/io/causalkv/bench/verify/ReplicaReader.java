@@ -5,7 +5,7 @@ import io.causalkv.bench.data.Dataset;
 import io.causalkv.bench.plan.RunPlan;
 import io.causalkv.checker.history.History;
 import io.causalkv.checker.history.Recorder;
-import io.causalkv.core.Locator;
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.stream.Collectors;
 
@@ -33,7 +35,7 @@ public final class ReplicaReader {
     /** A node reads all its rows before it answers. */
     private static final Duration DIGEST_TIMEOUT = Duration.ofMinutes(10);
 
-    private static final int WARM_UP_KEY_COUNT = 5_000;
+    private static final int SAMPLE_KEY_COUNT = 10_000;
 
     private final TargetCluster cluster;
     private final Dataset dataset;
@@ -63,7 +65,7 @@ public final class ReplicaReader {
         Set<Node> nodes = states.results().keySet();
         var dumps = cluster.callNodes(nodes, PAGE_TIMEOUT, (node, client) -> {
             Recorder recorder = history.createRecorder();
-            return dumpNode(map, nodes, node, client, Locator.PARTITION_HASH_COUNT, (keyId, replicaCount, entry) -> {
+            return dumpNode(map, nodes, node, client, (keyId, replicaCount, entry) -> {
                 Version version = entry.version();
                 if (entry.tombstone()) {
                     recorder.recordReplicaTombstone(node.id(), replicaCount, keyId, version.timestamp(), version.id());
@@ -89,23 +91,44 @@ public final class ReplicaReader {
     }
 
     /**
-     * Reads and discards a few keys of every node. The first dump makes a node load classes, and after a heal that would
-     * count as convergence time.
+     * Reads and discards a sample. The first lookup makes a node load classes, and after a heal that would count as
+     * convergence time.
      */
-    public boolean warmUpDumps() throws InterruptedException {
-        return readSample(
-                cluster.getMap(), (double) WARM_UP_KEY_COUNT / dataset.getKeyCount(), new ReplicaComparison(0));
+    public boolean warmUpLookups() throws InterruptedException {
+        return readSample(cluster.getMap(), new ReplicaComparison(0));
     }
 
-    /** Adds {@code keyFraction} of the keys, those with the lowest hashes, to {@code comparison}. Returns false if a node failed. */
-    boolean readSample(ClusterMap map, double keyFraction, ReplicaComparison comparison) throws InterruptedException {
-        int hashBound = (int) (Locator.PARTITION_HASH_COUNT * Math.min(1, keyFraction));
-        Set<Node> nodes = listReplicaNodes(map);
-        var dumps = cluster.callNodes(
-                nodes,
-                PAGE_TIMEOUT,
-                (node, client) -> dumpNode(map, nodes, node, client, hashBound, comparison::addEntry));
-        return dumps.failures().isEmpty();
+    /**
+     * Adds random keys to {@code comparison}, and returns false if a node failed. They are looked up, because a dump waits for
+     * the node's flush, which after a large catch-up takes many seconds.
+     */
+    boolean readSample(ClusterMap map, ReplicaComparison comparison) throws InterruptedException {
+        Map<Node, List<Key>> keysByNode = new HashMap<>();
+        listReplicaNodes(map).forEach(node -> keysByNode.put(node, new ArrayList<>()));
+        ThreadLocalRandom.current()
+                .ints(SAMPLE_KEY_COUNT, 0, dataset.getKeyCount())
+                .distinct()
+                .mapToObj(dataset::createKey)
+                .forEach(key -> listServingNodes(map, key)
+                        .forEach(node ->
+                                Objects.requireNonNull(keysByNode.get(node)).add(key)));
+        var lookups = cluster.callNodes(keysByNode.keySet(), PAGE_TIMEOUT, (node, client) -> {
+            for (DumpEntry entry : client.fetchEntries(Objects.requireNonNull(keysByNode.get(node)))) {
+                comparison.addEntry(
+                        dataset.findKeyId(entry.key()),
+                        listServingNodes(map, entry.key()).size(),
+                        entry);
+            }
+            return true;
+        });
+        return lookups.failures().isEmpty();
+    }
+
+    private static List<Node> listServingNodes(ClusterMap map, Key key) {
+        return RunPlan.getShard(map, key).members().stream()
+                .filter(member -> member.isServing())
+                .map(member -> map.getNode(member.nodeId()))
+                .toList();
     }
 
     private boolean compareDigests() throws InterruptedException {
@@ -129,8 +152,7 @@ public final class ReplicaReader {
     }
 
     /** Passes on the dataset's keys that {@code node} should hold. Only replicas among {@code nodes} are counted. */
-    private Node dumpNode(
-            ClusterMap map, Set<Node> nodes, Node node, AdminClient client, int hashBound, EntryConsumer consumer)
+    private Node dumpNode(ClusterMap map, Set<Node> nodes, Node node, AdminClient client, EntryConsumer consumer)
             throws IOException {
         int[] replicaCounts = map.getShards().stream()
                 .mapToInt(shard -> !isReplica(shard, node)
@@ -139,7 +161,7 @@ public final class ReplicaReader {
                                 .filter(member -> member.isServing() && nodes.contains(map.getNode(member.nodeId())))
                                 .count())
                 .toArray();
-        client.dumpEntries(-1, hashBound, entry -> {
+        client.dumpEntries(entry -> {
             int keyId = dataset.findKeyId(entry.key());
             int replicaCount = keyId == Dataset.NO_KEY
                     ? 0
