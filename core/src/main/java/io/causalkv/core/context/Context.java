@@ -110,6 +110,11 @@ public final class Context {
         return getLimit(origin) < timestamp;
     }
 
+    /** Returns true only if both contexts have equal caps. Takes constant time, and detects those that one has passed on unchanged. */
+    public boolean sharesCapsWith(Context other) {
+        return caps == other.caps;
+    }
+
     /** Returns the lowest limit of any origin. */
     public long getMinLimit() {
         return caps.length == 0 ? timestamp : caps[0].position();
@@ -178,6 +183,9 @@ public final class Context {
         if (other.epoch > epoch || other.timestamp > timestamp) {
             return false;
         }
+        if (caps == other.caps) {
+            return true;
+        }
         for (Cap cap : caps) {
             if (other.exceedsCap(cap)) {
                 return false;
@@ -195,7 +203,9 @@ public final class Context {
         while (capCount < caps.length && caps[capCount].position() <= cap.position()) {
             capCount++;
         }
-        return !areCoveredByCaps(cap.origins(), capCount);
+        // Nearly always both contexts took this cap from the same frontier.
+        return !((capCount > 0 && caps[capCount - 1].origins().containsAll(cap.origins()))
+                || areCoveredByCaps(cap.origins(), capCount));
     }
 
     /** Returns the smallest context that covers both operands; this instance if it already does. */

@@ -37,6 +37,9 @@ public final class NodeSet {
     }
 
     public boolean containsAll(NodeSet other) {
+        if (other == this) {
+            return true;
+        }
         for (int index = 0; index < other.words.length; index++) {
             if ((other.words[index] & ~getWord(index)) != 0) {
                 return false;

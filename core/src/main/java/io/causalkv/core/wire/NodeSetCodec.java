@@ -156,6 +156,10 @@ final class NodeSetCodec {
         if (byteCount >= Long.BYTES) {
             return input.getLongLE(index);
         }
+        if (byteCount > 0 && input.writerIndex() >= Long.BYTES) {
+            // A request often ends with its context, and each call of the buffer checks it.
+            return input.getLongLE(input.writerIndex() - Long.BYTES) >>> (Byte.SIZE * (Long.BYTES - byteCount));
+        }
         long word = 0;
         for (int offset = 0; offset < byteCount; offset++) {
             word |= (long) input.getUnsignedByte(index + offset) << (Byte.SIZE * offset);

@@ -11,12 +11,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Maps a limit to the origins for which it {@link GapTable.Range#mayCoverLostWrite may cover a lost write}. Testing a context takes one
- * binary search for each of its limits, whatever the number of ranges. Immutable.
+ * Maps a limit to the origins for which it {@link GapTable.Range#mayCoverLostWrite may cover a lost write}. Testing a context takes at most one
+ * binary search for each of its limits, whatever the number of ranges. Immutable, except for its caches.
  */
 final class OriginIntervals {
+    private static final int CACHE_INDEX_BITS = 7;
+
+    private record Lookup(long limit, NodeSet origins) {}
+
     /** From {@code start} to {@code end}, exclusive. */
     private record Interval(int origin, long start, long end) {}
 
@@ -28,6 +33,12 @@ final class OriginIntervals {
 
     /** The set from the position with the same index until the next. */
     private final List<NodeSet> originSets = new ArrayList<>();
+
+    /** A direct-mapped cache of {@link #findOrigins}. All sessions take their caps from a few frontiers. */
+    private final @Nullable Lookup[] capLookups = new Lookup[1 << CACHE_INDEX_BITS];
+
+    /** The last context with no limit inside an interval. One request tests the same limits several times. */
+    private @Nullable Context lastOutside;
 
     OriginIntervals(List<OriginRange> ranges) {
         var boundaries = new ArrayList<Boundary>();
@@ -57,16 +68,38 @@ final class OriginIntervals {
                 || context.getMinLimit() >= positions[positions.length - 1]) {
             return false;
         }
+        Context known = lastOutside;
+        boolean hasKnownCaps = known != null && known.sharesCapsWith(context);
+        if (known != null && hasKnownCaps && known.getTimestamp() == context.getTimestamp()) {
+            return false;
+        }
+        if ((!hasKnownCaps && containsCapOf(context)) || !context.hasCapsFor(findOrigins(context.getTimestamp()))) {
+            return true;
+        }
+        lastOutside = context;
+        return false;
+    }
+
+    private boolean containsCapOf(Context context) {
         for (int index = 0; index < context.getCapCount(); index++) {
             Cap cap = context.getCap(index);
-            if (findOrigins(cap.position()).intersects(cap.origins())) {
+            int slot = (int) (cap.position() * 0x9E3779B97F4A7C15L >>> (Long.SIZE - CACHE_INDEX_BITS));
+            Lookup lookup = capLookups[slot];
+            if (lookup == null || lookup.limit != cap.position()) {
+                lookup = new Lookup(cap.position(), findOrigins(cap.position()));
+                capLookups[slot] = lookup;
+            }
+            if (lookup.origins.intersects(cap.origins())) {
                 return true;
             }
         }
-        return !context.hasCapsFor(findOrigins(context.getTimestamp()));
+        return false;
     }
 
     private NodeSet findOrigins(long limit) {
+        if (limit >= positions[positions.length - 1]) {
+            return NodeSet.EMPTY;
+        }
         int index = Arrays.binarySearch(positions, limit);
         int floorIndex = index >= 0 ? index : -index - 2;
         return floorIndex < 0 ? NodeSet.EMPTY : originSets.get(floorIndex);

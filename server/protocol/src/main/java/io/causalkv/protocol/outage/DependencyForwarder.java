@@ -44,6 +44,7 @@ public final class DependencyForwarder implements DotCoverage {
 
     private final LocalNode node;
     private final FrontierTracker tracker;
+    private final Comparator<Integer> nearestFirst;
 
     /** In order of last use. A full table evicts, so that invented dots cannot keep real ones out of it. */
     private final SequencedMap<Dot, Handoff> handoffs = new LinkedHashMap<>(16, 0.75f, true);
@@ -53,6 +54,7 @@ public final class DependencyForwarder implements DotCoverage {
     public DependencyForwarder(LocalNode node, FrontierTracker tracker) {
         this.node = node;
         this.tracker = tracker;
+        nearestFirst = Comparator.comparingInt(node::getRoundTripMicros);
     }
 
     public int getHandoffCount() {
@@ -94,14 +96,17 @@ public final class DependencyForwarder implements DotCoverage {
     /** Returns the live members that can append a requirement for {@code dot}, nearest first. */
     List<Integer> listCandidates(Dot dot) {
         Shard shard = dot.isShardDot() ? null : node.getMap().findShard(dot.locator());
-        return shard == null
-                ? List.of()
-                : shard.members().stream()
-                        .filter(member -> member.role() == Member.Role.ACTIVE
-                                && tracker.getLiveNodes().contains(member.nodeId()))
-                        .map(Member::nodeId)
-                        .sorted(Comparator.comparingInt(node::getRoundTripMicros))
-                        .toList();
+        if (shard == null) {
+            return List.of();
+        }
+        var candidateIds = new ArrayList<Integer>(shard.members().size());
+        for (Member member : shard.members()) {
+            if (member.role() == Member.Role.ACTIVE && tracker.getLiveNodes().contains(member.nodeId())) {
+                candidateIds.add(member.nodeId());
+            }
+        }
+        candidateIds.sort(nearestFirst);
+        return candidateIds;
     }
 
     public void handleReply(int senderId, PeerMessage.DependencyForwarded reply) {

@@ -5,7 +5,6 @@ import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.SortKeyDigest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -15,10 +14,6 @@ import java.util.function.Predicate;
  * must not visit them all. Immutable.
  */
 public final class ListedDots {
-    private static final Comparator<Dot> SERIES_ORDER = Comparator.comparingLong(Dot::locator)
-            .thenComparingInt(Dot::origin)
-            .thenComparingLong(dot -> SortKeyDigest.removePosition(dot.digest()));
-
     static final ListedDots EMPTY = new ListedDots(List.of());
 
     /**
@@ -77,12 +72,10 @@ public final class ListedDots {
     private final Long2ObjectOpenHashMap<List<Series>> seriesByPartition = new Long2ObjectOpenHashMap<>();
 
     private ListedDots(List<Dot> unsorted) {
-        dots = unsorted.stream()
-                .sorted(SERIES_ORDER.thenComparingLong(Dot::position))
-                .toList();
+        dots = unsorted.stream().sorted(ListedDots::compareDots).toList();
         int startIndex = 0;
         for (int index = 1; index <= dots.size(); index++) {
-            if (index == dots.size() || SERIES_ORDER.compare(dots.get(startIndex), dots.get(index)) != 0) {
+            if (index == dots.size() || compareSeries(dots.get(startIndex), dots.get(index)) != 0) {
                 var series = new Series(dots.get(startIndex), dots.subList(startIndex, index));
                 allSeries.add(series);
                 seriesByPartition
@@ -91,6 +84,21 @@ public final class ListedDots {
                 startIndex = index;
             }
         }
+    }
+
+    private static int compareDots(Dot left, Dot right) {
+        int order = compareSeries(left, right);
+        return order != 0 ? order : Long.compare(left.position(), right.position());
+    }
+
+    private static int compareSeries(Dot left, Dot right) {
+        if (left.locator() != right.locator()) {
+            return Long.compare(left.locator(), right.locator());
+        }
+        return left.origin() != right.origin()
+                ? Integer.compare(left.origin(), right.origin())
+                : Long.compare(
+                        SortKeyDigest.removePosition(left.digest()), SortKeyDigest.removePosition(right.digest()));
     }
 
     ListedDots addDots(List<Dot> added) {

@@ -22,13 +22,20 @@ class OriginIntervalsTest {
         for (int round = 0; round < 20_000; round++) {
             List<OriginRange> ranges =
                     Stream.generate(this::createRange).limit(random.nextInt(7)).toList();
-            Context context = createContext();
-            boolean expected = ranges.stream()
-                    .anyMatch(entry -> entry.range().mayCoverLostWrite(context.getLimit(entry.origin())));
+            var intervals = new OriginIntervals(ranges);
+            Context previous = createContext();
+            for (int index = 0; index < 5; index++) {
+                // A truncated context may share its caps with the previous one, which the intervals have cached.
+                Context context =
+                        random.nextBoolean() ? createContext() : previous.truncateAt(random.nextInt(MAX_POSITION + 10));
+                boolean expected = ranges.stream()
+                        .anyMatch(entry -> entry.range().mayCoverLostWrite(context.getLimit(entry.origin())));
 
-            assertThat(new OriginIntervals(ranges).containsLimitOf(context))
-                    .as("%s in %s", context, ranges)
-                    .isEqualTo(expected);
+                assertThat(intervals.containsLimitOf(context))
+                        .as("%s after %s in %s", context, previous, ranges)
+                        .isEqualTo(expected);
+                previous = context;
+            }
         }
     }
 
