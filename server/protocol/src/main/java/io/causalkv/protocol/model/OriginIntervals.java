@@ -83,7 +83,7 @@ final class OriginIntervals {
     private boolean containsCapOf(Context context) {
         for (int index = 0; index < context.getCapCount(); index++) {
             Cap cap = context.getCap(index);
-            int slot = (int) (cap.position() * 0x9E3779B97F4A7C15L >>> (Long.SIZE - CACHE_INDEX_BITS));
+            int slot = (int) ((cap.position() * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - CACHE_INDEX_BITS));
             Lookup lookup = capLookups[slot];
             if (lookup == null || lookup.limit != cap.position()) {
                 lookup = new Lookup(cap.position(), findOrigins(cap.position()));
