@@ -84,12 +84,12 @@ class ClientFrontendTest {
     void servesABacklogForAsLongAsOtherWorkHasTaken() throws InterruptedException {
         new TestClient().sendRequests(FLOOD_COUNT, ClientFrontendTest::createRequest);
         runIteration();
-        Thread.sleep(15);
+        Thread.sleep(5);
 
         long startNanos = System.nanoTime();
         runIteration();
 
-        assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(15_000_000);
+        assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(5_000_000);
         assertThat(admission.scheduler().hasWaitingRequests()).isTrue();
     }
 
