@@ -77,7 +77,7 @@ final class AtomicDeletion {
         }
     }
 
-    /** A key whose newest write is unreachable counts as existing. The batch supersedes that write. */
+    /** The count is unknown if the newest write of the key is unreachable. The batch supersedes that write. */
     private void prepareBatch(Key stringKey, Runnable onDone) {
         MultiBlock block = execution.findBlock();
         Consumer<List<ReadResult>> onItems = items -> {
@@ -109,7 +109,8 @@ final class AtomicDeletion {
                         Request.ScanMode.FIRST_FIELD,
                         execution.handleWith(page -> onItems.accept(page.items()), failure -> {
                             if (failure.code() == ErrorCode.REPLICA_BEHIND) {
-                                onItems.accept(List.of(new ReadResult(stringKey, null, null)));
+                                execution.recordUnknownCount();
+                                onItems.accept(List.of());
                             } else if (failure.code() == ErrorCode.RECOVERING
                                     || failure.code() == ErrorCode.DATA_LOST) {
                                 findRewrittenString(stringKey, failure, onItems);

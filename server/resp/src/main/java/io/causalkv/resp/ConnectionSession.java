@@ -196,7 +196,9 @@ final class ConnectionSession {
                 siteVersionFloor = Math.max(siteVersionFloor, inherited.getMaxPosition());
             }
             onReply.accept(
-                    refusal == null || reply instanceof RespValue.ErrorReply
+                    refusal == null
+                                    || (reply instanceof RespValue.ErrorReply
+                                            && !reply.equals(RespErrors.COUNT_READ_FAILED))
                             ? reply
                             : RespErrors.createError(refusal.code(), refusal.message(), writes));
         });

@@ -11,12 +11,10 @@ import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
- * Counts the fields that exist before an HSET or HDEL, as its session sees them. The write does not depend on the read, which never
- * fails it: without an answer, HSET counts a field as new and HDEL as deleted.
+ * Counts the fields that exist before an HSET or HDEL, as its session sees them. The write does not depend on the read, and
+ * takes effect even if that fails, because it may supersede an unreachable write. The reply is then an error.
  */
 final class FieldCounter {
-    private static final long TIMEOUT_MILLIS = 1000;
-
     /** The largest values of this many fields fit a multi-get. */
     private static final int MIN_CHUNK_SIZE = ClientEngine.MAX_MULTI_GET_BYTES / Limits.MAX_VALUE_BYTES;
 
@@ -64,7 +62,6 @@ final class FieldCounter {
                 results -> reader.finishWith(new RespValue.Numeric(results.stream()
                         .filter(result -> result.isFound() == countsPresent)
                         .count()))));
-        reader.limitDuration(TIMEOUT_MILLIS);
     }
 
     private void addChunk(int keyCount, RespValue reply) {
@@ -76,7 +73,7 @@ final class FieldCounter {
                 && chunkSize > MIN_CHUNK_SIZE) {
             chunkSize = MIN_CHUNK_SIZE;
         } else {
-            matchCount += keys.size() - readCount;
+            execution.recordUnknownCount();
             readCount = keys.size();
         }
         readNextChunk();

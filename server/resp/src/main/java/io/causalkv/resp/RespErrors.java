@@ -12,6 +12,8 @@ import org.slf4j.LoggerFactory;
 final class RespErrors {
     static final String AUTHENTICATION_REQUIRED = "Authentication required.";
     static final int MAX_QUOTED_BYTES = 128;
+    static final ErrorReply COUNT_READ_FAILED = RespValue.ofError(
+            "COUNT_UNKNOWN (permanent, indeterminate) the write has taken effect, but the read for its count has failed");
     private static final Logger LOGGER = LoggerFactory.getLogger(RespErrors.class);
 
     private RespErrors() {}
