@@ -22,7 +22,7 @@ An item has expired when the replica's frontier has passed its expiry e, and onl
 | a client's bound on the time is stale | the node tolerates a second | Rejected on paper. Shorter suspensions would still shorten the time to live |
 | | **the time to live counts from the write's deadline of arrival** | Chosen. `PTTL` subtracts the minimum margin of 20 ms, so that it does not exceed what was set |
 | the retry of a write that may be stored | require a new time sample that proves the bound | Rejected on paper. After the client's site has failed, every sample is too distant to prove it |
-| | its deadline moves with the client's monotonic clock, and allows for its own transit | Kept for Redis ports. The allowance can hide a suspension of its length |
+| | its deadline moves with the client's monotonic clock, and allows for its own transit | The allowance can hide a suspension of its length, so it needs a later sample of the bound site |
 | | **the same without an allowance, and the time to live includes the round trip to the farthest replica** | [Chosen](bugs/repeated_put_expires_early.md) for Java clients |
 
 A scan masks stored rows early to save memory. That assumed that a passed expiry stays passed, and dropped the fields of a hash whose late extension became visible during the scan.

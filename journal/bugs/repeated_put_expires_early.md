@@ -6,4 +6,5 @@
 - **Fix:** The Java client adds the round trip to the key's farthest replica before the first attempt, and gives a repetition no allowance.
 - **Test:** `AttemptDeadlineTest.repetitionShortensNoTimeToLiveAfterASuspensionOfAnyLength`.
 - **Cost:** A time to live is longer by that round trip, as the topology states it. If a repetition takes longer, the put is indeterminate.
-- **Unchanged:** A Redis port keeps the allowance, since `PTTL` must not exceed what was set. Its time is that of its node. So does a client whose topology states no round trips, because its repetitions would otherwise fail on a WAN.
+- **Second fix:** A Redis port, whose `PTTL` must not exceed what was set, and a client whose topology states no round trips had kept the allowance. Any client now gets it only once a time sample of its bound site,
+  requested after the first attempt, proves the time from which the time to live counts. The test runs for a Redis port too. Such a repetition waits for a ping. Without round trips in the topology, it can fail as indeterminate if the client's site has failed and the others are distant.

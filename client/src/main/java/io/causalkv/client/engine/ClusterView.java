@@ -33,6 +33,11 @@ final class ClusterView {
     private long maxTimeOffsetMicros;
 
     private long timeSampleMicros;
+
+    /** The upper bound that the latest sample from the bound site proves by itself, and when that sample was requested. */
+    private long provenOffsetMicros;
+
+    private long provenAtMicros = LONG_AGO;
     private @Nullable NodeSet liveNodes;
     private boolean expired;
     private long reportMicros = LONG_AGO;
@@ -127,6 +132,19 @@ final class ClusterView {
         maxTimeOffsetMicros = timeKnown && previousBound >= minOffset ? Math.min(previousBound, maxOffset) : maxOffset;
         timeSampleMicros = nowMicros;
         timeKnown = true;
+    }
+
+    /** Records a sample of the bound site for {@link #provesMaxOffset}. */
+    void recordTimeProof(Reply.NodeState state, long sentMicros) {
+        if (state.timeMicros() != 0 && state.available()) {
+            provenOffsetMicros = state.timeMicros() - sentMicros;
+            provenAtMicros = sentMicros;
+        }
+    }
+
+    /** Returns whether the offset of cluster time was at most {@code offsetMicros} at {@code timeMicros}. A suspension only raises it. */
+    boolean provesMaxOffset(long offsetMicros, long timeMicros) {
+        return provenAtMicros > timeMicros && provenOffsetMicros <= offsetMicros;
     }
 
     void recordEpoch(Reply.NodeState state, long sentMicros) {

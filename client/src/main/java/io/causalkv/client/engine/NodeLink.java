@@ -458,6 +458,9 @@ final class NodeLink {
         reconnectDelayMicros = MIN_RECONNECT_MICROS;
         stateRequested = false;
         dispatcher.view.recordTime(state, stateRequestMicros, nowMicros);
+        if (dispatcher.isAtBoundSite(this)) {
+            dispatcher.view.recordTimeProof(state, stateRequestMicros);
+        }
         dispatcher.view.recordEpoch(state, stateRequestMicros);
         dispatcher.view.recordLiveNodes(state, dispatcher.isAtBoundSite(this), nowMicros);
         if (wasReady) {

@@ -62,6 +62,9 @@ final class WriteOperation extends Operation {
     /** The {@link ArrivalMargin} of the items. */
     private long marginMicros;
 
+    /** The monotonic time at which the items were created. */
+    private long createdMicros;
+
     /** The cluster time from which the items' times to live count, minus the monotonic time of their creation; null if they have none. */
     private @Nullable Long countOffsetMicros;
 
@@ -217,10 +220,11 @@ final class WriteOperation extends Operation {
             Mutation mutation = mutations.get(index);
             dispatcher.recordValueSize(mutation.key().getLocator(), getValueSize(mutation));
         }
-        // A repetition keeps the expiry, so its deadline only proves that the client's time was right. Any allowance
-        // for its
-        // transit could hide a suspension of that length, so it has one only if the time to live includes none.
-        long allowanceMicros = isRepetition && countOffsetMicros != null && estimateRepetitionMicros() == 0
+        // A repetition keeps the expiry, so its deadline only proves that the client's time was right.
+        // An allowance for its transit could hide a suspension of that length, so it needs another proof.
+        long allowanceMicros = isRepetition
+                        && countOffsetMicros != null
+                        && dispatcher.view.provesMaxOffset(countOffsetMicros, createdMicros)
                 ? Math.max(transitMicros, lateAttemptMicros)
                 : 0;
         long arrivalDeadlineMicros = countOffsetMicros == null ? 0 : nowMicros + countOffsetMicros + allowanceMicros;
@@ -237,6 +241,7 @@ final class WriteOperation extends Operation {
         if (!hasTimeToLive() || !FeatureLevels.hasLevel6(dispatcher.getMap())) {
             return timeMicros;
         }
+        createdMicros = nowMicros;
         marginMicros = dispatcher.arrivalMargin.getMarginMicros(nowMicros);
         countOffsetMicros = timeMicros + Math.max(transitMicros, estimateRepetitionMicros()) + marginMicros - nowMicros;
         return nowMicros + countOffsetMicros;

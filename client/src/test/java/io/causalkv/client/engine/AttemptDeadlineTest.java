@@ -15,6 +15,8 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The deadlines of transactions and of writes with a time to live. */
 class AttemptDeadlineTest extends EngineFixture {
@@ -97,8 +99,10 @@ class AttemptDeadlineTest extends EngineFixture {
         assertThat(runExpiringPut().getFailure().isIndeterminate()).isTrue();
     }
 
-    @Test
-    void repetitionShortensNoTimeToLiveAfterASuspensionOfAnyLength() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repetitionShortensNoTimeToLiveAfterASuspensionOfAnyLength(boolean isInsideNode) {
+        cluster.isInsideNode = isInsideNode;
         enforceDeadlines();
         cluster.refuseRequests(0, ErrorCode.WRITE_ABORTED);
         for (long suspensionMicros = 0; suspensionMicros < 300_000; suspensionMicros += 10_000) {
@@ -116,6 +120,21 @@ class AttemptDeadlineTest extends EngineFixture {
                         .isGreaterThanOrEqualTo(callMicros + TIME_TO_LIVE_MICROS);
             }
         }
+    }
+
+    @Test
+    void repeatsAnExpiringWriteOfARedisPortAtADistantReplica() {
+        cluster.isInsideNode = true;
+        restartEngine(CONFIG);
+        enforceDeadlines();
+        cluster.refuseRequests(0, ErrorCode.WRITE_ABORTED);
+        cluster.refuseRequests(1, ErrorCode.WRITE_ABORTED);
+
+        Outcome<Version> put = runExpiringPut();
+
+        assertThat(put.isSuccess()).isTrue();
+        assertThat(put.latencyMicros).isLessThan(1_000_000);
+        assertThat(cluster.listReceivers(Request.Write.class)).endsWith(2);
     }
 
     @Test

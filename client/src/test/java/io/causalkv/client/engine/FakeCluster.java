@@ -86,6 +86,7 @@ final class FakeCluster implements EngineHost {
     final List<Received> received = new ArrayList<>();
     final Set<Long> unsentRequestIds = new HashSet<>();
     ClusterMap map = createMap(0, 0, 1, 2);
+    boolean isInsideNode;
     NodeSet liveNodes = NodeSet.of(0, 1, 2, 3);
     int connectionCount;
 
@@ -219,6 +220,11 @@ final class FakeCluster implements EngineHost {
 
     long getClusterTime() {
         return START_TIME_MICROS + nowMicros + timeStepMicros;
+    }
+
+    @Override
+    public boolean isInsideNode() {
+        return isInsideNode;
     }
 
     @Override
