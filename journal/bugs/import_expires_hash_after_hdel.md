@@ -15,6 +15,6 @@
 
 These are reasoned, and have no test.
 
-- A directory restore has one timestamp, and so no confirmation: it misses a delete and a put within about a second of the header. A repository restore has no check.
+- A repository restore ingests its rows into the stores, and has no check. A directory restore has that of an import.
 - The confirmation misses the writes of another live half, as an `EXPIRE` does.
 - A provisional expiry that passes before its confirmation is not withdrawn, because expired fields would return.

@@ -7,6 +7,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
 import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.protocol.model.HeaderVersions;
 import io.causalkv.protocol.model.PurgeHold;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -48,7 +50,7 @@ public final class HeaderWriter implements ItemWriter, AutoCloseable {
         return attempt.sendItems(
                         attempt.listIndexes(index -> !attempt.isHeader(index)),
                         (batch, _) -> writer.writeItems(batch, readsFirst))
-                .thenCompose(_ -> attempt.sendItems(attempt.listPendingHeaders(), writer))
+                .thenCompose(_ -> attempt.sendItems(attempt.listPendingHeaders(), this::writeProvisionalHeaders))
                 .thenCompose(_ -> confirmHeaders(attempt))
                 .thenApply(_ -> attempt.failures);
     }
@@ -57,8 +59,7 @@ public final class HeaderWriter implements ItemWriter, AutoCloseable {
         List<Integer> indexes = attempt.listPendingHeaders().stream()
                 .filter(index -> !hasExpiredAtStart(attempt.items.get(index)))
                 .toList();
-        // A restore has one timestamp, and so none for a confirmation.
-        if (indexes.isEmpty() || hold.minTimestamp() == hold.maxTimestamp() || !FeatureLevels.hasLevel6(target.map())) {
+        if (indexes.isEmpty() || !FeatureLevels.hasLevel6(target.map())) {
             return CompletableFuture.completedFuture(null);
         }
         // After the first wait every put sees the headers. After the second, every origin sees the earlier puts.
@@ -79,20 +80,21 @@ public final class HeaderWriter implements ItemWriter, AutoCloseable {
         return PartitionHeader.decodeHeader(header.version(), header.value()).expiry() <= hold.maxTimestamp();
     }
 
+    private CompletableFuture<Map<Integer, Failure>> writeProvisionalHeaders(
+            List<VersionedValue> headers, boolean readsFirst) {
+        return writer.writeItems(changeVersions(headers, new HeaderVersions(hold)::createProvisional), readsFirst);
+    }
+
     private CompletableFuture<Map<Integer, Failure>> writeConfirmations(
             List<VersionedValue> headers, boolean readsFirst) {
         return target.client()
-                .importValuesAsync(
-                        headers.stream()
-                                .map(header -> new VersionedValue(
-                                        header.key(),
-                                        new Version(
-                                                hold.maxTimestamp(),
-                                                header.version().id()),
-                                        header.value(),
-                                        header.expiry()))
-                                .toList(),
-                        readsFirst);
+                .importValuesAsync(changeVersions(headers, new HeaderVersions(hold)::createConfirmed), readsFirst);
+    }
+
+    private static List<VersionedValue> changeVersions(List<VersionedValue> items, UnaryOperator<Version> mapper) {
+        return items.stream()
+                .map(item -> new VersionedValue(item.key(), mapper.apply(item.version()), item.value(), item.expiry()))
+                .toList();
     }
 
     private static final class Attempt {

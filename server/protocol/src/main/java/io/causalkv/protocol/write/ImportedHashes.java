@@ -15,6 +15,7 @@ import io.causalkv.core.transaction.EmptiedHashVersions;
 import io.causalkv.core.transaction.SweepVersions;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.model.HeaderVersions;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.node.LocalNode;
 import java.util.Arrays;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An expiry ends when its hash is empty, and the rows do not show whether that has happened since the import's start. A <em>witness</em>, a
  * live field that is unchanged since then, proves that it has not. Without that proof the origin refuses the header with {@link
  * ErrorCode#WRITE_CONFLICT}. It does so too if a witness arrives after a transaction has found the hash empty. A header stays provisional
- * until the command sends it again with the import's highest timestamp, which repeats the check for the puts that had missed it.
+ * until the command sends it again with a higher version ({@link HeaderVersions}), which repeats the check for the puts that had missed it.
  */
 public final class ImportedHashes {
     private static final byte[] LOWEST_FIELD = {0};
@@ -87,6 +88,7 @@ public final class ImportedHashes {
     private final class Attempt {
         private final Request.Write request;
         private final PurgeHold hold;
+        private final HeaderVersions versions;
         private final BiConsumer<Request.Write, Consumer<Reply>> appender;
         private final Consumer<Reply> onReply;
         private final Key key;
@@ -101,6 +103,7 @@ public final class ImportedHashes {
                 Consumer<Reply> onReply) {
             this.request = request;
             this.hold = hold;
+            versions = new HeaderVersions(hold);
             this.appender = appender;
             this.onReply = onReply;
             key = request.key();
@@ -197,9 +200,7 @@ public final class ImportedHashes {
         /** An equal provisional header is checked again, and an equal confirmed one is final. */
         private boolean isSuperseded(Version stored) {
             return stored.isNewerThan(request.version())
-                    || (hold.minTimestamp() < hold.maxTimestamp()
-                            && stored.timestamp() == hold.maxTimestamp()
-                            && ImportedVersions.hasSameOrdinal(stored, request.version()));
+                    || (!versions.isProvisional(stored) && ImportedVersions.hasSameOrdinal(stored, request.version()));
         }
 
         private void mergeHeader() {
@@ -223,7 +224,7 @@ public final class ImportedHashes {
             } else if (mask.hasPendingExpiry() && hasOlderHeader()) {
                 // A put into the emptied hash would have replaced that header, so this one needs no confirmation.
                 writeHeader(
-                        new Version(hold.maxTimestamp(), request.version().id()),
+                        versions.createConfirmed(request.version()),
                         Math.max(mask.clearedThrough(), imported.clearedThrough()),
                         imported.expiry());
             } else if (!imported.hasExpiry()) {
@@ -248,12 +249,11 @@ public final class ImportedHashes {
                     () -> replaceHeader(mask, imported));
         }
 
-        /** The version is above every provisional header, and below the confirmations. */
         private void withdrawExpiry(PartitionMask mask) {
             Runnable refusal = () -> refuseExpiry(CHANGED_REASON);
             if (hasProvisionalExpiry()) {
                 byte[] value = PartitionHeader.encodeHeader(mask.clearedThrough(), Versioned.NO_EXPIRY);
-                var base = new Version(hold.maxTimestamp() - 1, Long.MAX_VALUE);
+                Version base = versions.createWithdrawn();
                 Version version =
                         value == null ? base : ImportedVersions.replaceChecksum(base, key, value, Versioned.NO_EXPIRY);
                 appendWrite(new Request.Write(request.id(), key, value, version, request.context()), refusal);
@@ -291,9 +291,7 @@ public final class ImportedHashes {
 
         private boolean hasProvisionalExpiry() {
             return header != null
-                    && !header.version().isResult()
-                    && header.version().timestamp() >= hold.minTimestamp()
-                    && header.version().timestamp() < hold.maxTimestamp()
+                    && versions.isProvisional(header.version())
                     && PartitionHeader.decodeHeader(header.version(), header.value())
                             .hasExpiry();
         }

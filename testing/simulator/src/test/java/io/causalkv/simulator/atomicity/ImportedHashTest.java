@@ -23,6 +23,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.model.HeaderVersions;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.simulator.scenario.Fault;
@@ -224,10 +225,14 @@ final class ImportedHashTest {
         assertHash(Versioned.NO_EXPIRY, putName);
     }
 
-    @Test
-    void withdrawsExpiryThatPutIntoEmptiedHashHasMissed() {
-        startImport();
-        Request.Write header = createHeader(getTime() + LONG_TIME_TO_LIVE_MICROS);
+    /** A restore has one timestamp. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, TIMESTAMP_COUNT})
+    void withdrawsExpiryThatPutIntoEmptiedHashHasMissed(long timestampCount) {
+        changeHold(PurgeHold.createActive("carts", "", getTime() - timestampCount, getTime(), 1));
+        hash.cluster.runFor(4 * SECOND);
+        Request.Write line = createHeader(getTime() + LONG_TIME_TO_LIVE_MICROS);
+        Request.Write header = changeVersion(line, new HeaderVersions(hold).createProvisional(line.version()));
         importField("imported");
         hash.cluster.runFor(SECOND);
         hash.cluster.setDropFilter(
@@ -399,12 +404,11 @@ final class ImportedHashTest {
     }
 
     private Request.Write createConfirmation(Request.Write header) {
-        return new Request.Write(
-                0,
-                header.key(),
-                header.value(),
-                new Version(hold.maxTimestamp(), header.version().id()),
-                Context.EMPTY);
+        return changeVersion(header, new HeaderVersions(hold).createConfirmed(header.version()));
+    }
+
+    private static Request.Write changeVersion(Request.Write header, Version version) {
+        return new Request.Write(0, header.key(), header.value(), version, Context.EMPTY);
     }
 
     private Request.Write createHeader(long expiry) {
