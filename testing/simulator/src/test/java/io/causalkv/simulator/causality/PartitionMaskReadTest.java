@@ -32,9 +32,14 @@ import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.HashCluster;
 import io.causalkv.simulator.support.ScriptedCluster;
 import io.causalkv.simulator.support.TransactionCluster;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every replica applies a partition's header and tombstone to gets, scans and listings. */
 final class PartitionMaskReadTest {
@@ -227,23 +232,55 @@ final class PartitionMaskReadTest {
         assertThat(hash.getField(2, context, "later", ReadMode.LATEST).value()).isNull();
     }
 
-    /** A known issue. With a fix, the field stays absent, or its first read is refused. */
-    @Test
-    void isExpectedToFailToKeepFieldExpiredAfterUnacknowledgedDeletionOfCrashedOrigin() {
+    /** A second member is down at the restart of the origin for {@code secondOutageSeconds}. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void keepsFieldExpiredAfterUnacknowledgedDeletionOfCrashedOrigin(int secondOutageSeconds) {
         startFourReplicasWithExpiringHash();
-        hash.cluster.setDropFilter((senderId, _, _) -> senderId == 0);
-        var _ = hash.cluster.startRequest(
-                0, hash.createWrite(Context.EMPTY, List.of(), List.of(KEY, HashCluster.TOMBSTONE_KEY)));
-        hash.cluster.runFor(100 * MILLISECOND);
-        hash.cluster.injectFault(Fault.NodeAction.KILL, 15 * SECOND, 0);
-        hash.cluster.setDropFilter((_, _, _) -> false);
+        crashOriginOfDeletion(15 * SECOND);
         hash.cluster.runFor(4 * SECOND);
         Context context = hash.putFields(2, Context.EMPTY, "later");
         hash.cluster.runFor(7 * SECOND);
 
         assertThat(hash.readHash(2, context)).isEmpty();
-        hash.cluster.runFor(15 * SECOND);
-        assertThat(hash.readHash(2, context)).containsExactly("later");
+        if (secondOutageSeconds > 0) {
+            hash.cluster.injectFault(Fault.NodeAction.KILL, secondOutageSeconds * SECOND, 3);
+        }
+        hash.cluster.runFor(20 * SECOND);
+        assertThat(hash.readHash(2, context)).isEmpty();
+        hash.putFields(0, context, "new");
+    }
+
+    /** The origin crashes {@code leadMillis} before the expiry, and no fence has passed it then. */
+    @ParameterizedTest
+    @CsvSource({"1500, 2000", "1500, 2800", "2500, 2600", "1500, 8000"})
+    void revivesNoFieldThatExpiresSoonAfterCrashOfDeletionsOrigin(int leadMillis, int outageMillis) {
+        startFourReplicasWithExpiringHash();
+        long expiry = getTime() + 5 * SECOND;
+        hash.setExpiry(Context.EMPTY, expiry);
+        hash.cluster.runFor(expiry - leadMillis * MILLISECOND - getTime());
+        crashOriginOfDeletion(outageMillis * MILLISECOND);
+        Context context = hash.putFields(2, Context.EMPTY, "later");
+
+        var presences = new ArrayList<Boolean>();
+        while (getTime() < expiry + 12 * SECOND) {
+            hash.cluster.runFor(50 * MILLISECOND);
+            var get = new Request.Get(0, toField("later"), context, ReadMode.LATEST, true);
+            if (hash.cluster.sendRequest(2, get) instanceof Reply.Value field) {
+                presences.add(field.value() != null);
+            }
+        }
+
+        assertThat(presences).hasSizeGreaterThan(150).isSortedAccordingTo(Comparator.reverseOrder());
+    }
+
+    private void crashOriginOfDeletion(long outageMicros) {
+        hash.cluster.setDropFilter((senderId, _, _) -> senderId == 0);
+        var _ = hash.cluster.startRequest(
+                0, hash.createWrite(Context.EMPTY, List.of(), List.of(KEY, HashCluster.TOMBSTONE_KEY)));
+        hash.cluster.runFor(100 * MILLISECOND);
+        hash.cluster.injectFault(Fault.NodeAction.KILL, outageMicros, 0);
+        hash.cluster.setDropFilter((_, _, _) -> false);
     }
 
     @Test
