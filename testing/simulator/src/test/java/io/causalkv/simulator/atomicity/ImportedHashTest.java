@@ -235,11 +235,12 @@ final class ImportedHashTest {
         Request.Write header = changeVersion(line, new HeaderVersions(hold).createProvisional(line.version()));
         importField("imported");
         hash.cluster.runFor(SECOND);
-        hash.cluster.setDropFilter(
-                (senderId, receiverId, _) -> (senderId == 1 && receiverId == 2) || (senderId == 2 && receiverId == 1));
+        hash.cluster.setDropFilter((senderId, _, _) -> senderId == 2);
+        var reply = hash.cluster.startRequest(2, header);
+        hash.cluster.runFor(10 * MILLISECOND);
         hash.putFields(1, hash.deleteField(1, Context.EMPTY, "imported"), "later");
-        hash.cluster.sendWrite(2, header);
         hash.cluster.setDropFilter((_, _, _) -> false);
+        assertThat(hash.cluster.awaitReply(reply)).isInstanceOf(Reply.Done.class);
         hash.cluster.runFor(2 * SECOND);
 
         assertConflict(createConfirmation(header));
