@@ -169,7 +169,9 @@ final class RedisDriver implements Driver {
             return Response.createFailure(requests, Item.Outcome.DISCONNECTED, failure.getMessage());
         }
         token = decodeText(replies.get(1));
-        if (replies.getFirst() instanceof JedisDataException failure) {
+        // COUNT_UNKNOWN states that the write has taken effect, so it is checked as an acknowledged one.
+        if (replies.getFirst() instanceof JedisDataException failure
+                && !String.valueOf(failure.getMessage()).startsWith("COUNT_UNKNOWN")) {
             boolean isIndeterminate = String.valueOf(failure.getMessage()).contains(", indeterminate)");
             return Response.createFailure(
                     requests,
