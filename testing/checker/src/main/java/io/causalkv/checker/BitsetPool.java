@@ -1,7 +1,8 @@
 package io.causalkv.checker;
 
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Copy-on-write sets of 512 bits, one cache line each, identified by handles. Not thread-safe. */
 final class BitsetPool {
@@ -10,7 +11,10 @@ final class BitsetPool {
 
     private static final int WORD_COUNT = BIT_COUNT / Long.SIZE;
 
-    private long[] words = new long[WORD_COUNT];
+    /** A sweep can need gigabytes of sets. One growing array would need 2.5 times that while it is copied. */
+    static final int SETS_PER_PAGE = 1 << 10;
+
+    private final List<long[]> pages = new ArrayList<>(List.of(new long[SETS_PER_PAGE * WORD_COUNT]));
     private boolean[] sharedHandles = {true};
     private int handleCount = 1;
 
@@ -26,7 +30,7 @@ final class BitsetPool {
     }
 
     boolean getBit(int handle, int bit) {
-        return (words[handle * WORD_COUNT + bit / Long.SIZE] & 1L << bit) != 0;
+        return (getPage(handle)[getOffset(handle) + bit / Long.SIZE] & 1L << bit) != 0;
     }
 
     /** Returns the handle of the set with {@code bit} added. */
@@ -35,7 +39,7 @@ final class BitsetPool {
             return handle;
         }
         int result = makeMutable(handle);
-        words[result * WORD_COUNT + bit / Long.SIZE] |= 1L << bit;
+        getPage(result)[getOffset(result) + bit / Long.SIZE] |= 1L << bit;
         return result;
     }
 
@@ -44,16 +48,18 @@ final class BitsetPool {
         if (handle == EMPTY || handle == sharedHandle) {
             return sharedHandle;
         }
+        long[] page = getPage(handle);
+        long[] sharedPage = getPage(sharedHandle);
         long addedBits = 0;
         for (int index = 0; index < WORD_COUNT; index++) {
-            addedBits |= words[sharedHandle * WORD_COUNT + index] & ~words[handle * WORD_COUNT + index];
+            addedBits |= sharedPage[getOffset(sharedHandle) + index] & ~page[getOffset(handle) + index];
         }
         if (addedBits == 0) {
             return handle;
         }
         int result = makeMutable(handle);
         for (int index = 0; index < WORD_COUNT; index++) {
-            words[result * WORD_COUNT + index] |= words[sharedHandle * WORD_COUNT + index];
+            getPage(result)[getOffset(result) + index] |= sharedPage[getOffset(sharedHandle) + index];
         }
         return result;
     }
@@ -63,10 +69,20 @@ final class BitsetPool {
             return handle;
         }
         int copy = handleCount++;
-        words = LongArrays.grow(words, Math.multiplyExact(handleCount, WORD_COUNT));
+        if (copy / SETS_PER_PAGE == pages.size()) {
+            pages.add(new long[SETS_PER_PAGE * WORD_COUNT]);
+        }
         sharedHandles = BooleanArrays.grow(sharedHandles, handleCount);
-        System.arraycopy(words, handle * WORD_COUNT, words, copy * WORD_COUNT, WORD_COUNT);
+        System.arraycopy(getPage(handle), getOffset(handle), getPage(copy), getOffset(copy), WORD_COUNT);
         sharedHandles[copy] = false;
         return copy;
+    }
+
+    private long[] getPage(int handle) {
+        return pages.get(handle / SETS_PER_PAGE);
+    }
+
+    private static int getOffset(int handle) {
+        return handle % SETS_PER_PAGE * WORD_COUNT;
     }
 }
