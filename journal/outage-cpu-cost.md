@@ -30,11 +30,42 @@ A change of the table is still linear in its size. In a simulated heal of 1,008 
 Three changes have no figure of their own. `LostWriteCheck` now tests each dot in an index before it lists ranges. `GapExchange` lists the changes once for all nodes of a site.
 And a read no longer computes the dot of every undecided write inside its shard's gaps (`UndecidedGapWrites`), which was found by reading.
 
+## At the full size
+
+Percentages of the event loops' samples, on all 128 nodes, in one run each on the same machines. The later commit has the changes above, and no change of scheduling.
+
+| | e2abbf06 | 9db813ec |
+| --- | --- | --- |
+| gaps and unverified limits: survivors in the heal | 18.2 | 10.3 |
+| the same on returning nodes | 13.6 | 9.7 |
+| `GapExchange` on returning nodes | 9.2 | 6.5 |
+| `ContextCodec` in the outage, and its node sets | 7.1, 2.0 | 5.9, 0.9 |
+| `ContextCodec` in the heal, and its node sets | 8.1, 3.3 | 7.8, 2.7 |
+| ticks in the outage, and change lists | 6.9, 3.6 | 6.9, 3.6 |
+
+That was less than the microbenchmarks had suggested. **The wrong guess was two caps:** in the heal, searches for caps took 4.4 points. The following changes came from those profiles.
+Their microbenchmarks have contexts with about eight caps, and are otherwise as above. **They were not profiled at the full size.**
+
+| operation | change | 128 nodes | 1,000 nodes |
+| --- | --- | --- | --- |
+| `mayContainLimit` of a new context | a cache of each cap's position | 116 → 77 ns | 157 → 130 ns |
+| the same, four times for each context | and of the last context | 107 → 24 ns | 179 → 45 ns |
+| `containsLimits` with equal caps | a test for the same set first | 83 → 38 ns | 208 → 50 ns |
+| a union in which neither context contains the other | one merge of both lists of caps, instead of all pairs | 4,838 → 397 ns | 6,580 → 1,424 ns |
+| adopting a change list of 20,000 dots | sorting a partition only when it is read | 3.7 → 1.0 ms | |
+
+The last row removes a cost that `ListedDots` had added, which was 3.9% of the survivors' loops in the worst seconds of one heal. Without an index it took 0.9 ms.
+
+Four more changes have only the share that they address. `StalledWrites` no longer tests a write again once the frontier covers its dependencies (1.5 to 4.2%). A transfer's chunk builds its sender's table only if a range could be marked as rolled back (1.8% on returning nodes).
+A handoff lists its candidates without a stream (1.0%). A node set at the end of a frame is read as one word (0.7%; within the noise of its microbenchmark).
+
+What remains of the codec is mostly Netty's check of each access, which [stays](jit-compilation.md#branch-profiles-once-the-training-has-an-outage).
+
 ## The survivors that served nothing
 
 A node that is behind when its peers fail fetches their [witnesses'](../docs/frontier.md#witnesses) lists, and keeps them until the peers return. **Every read scanned all listed writes of its partition, and all undecided ones of the shard.**
 A hot key has the most of those, and is read most often. That fits the report: two of the four nodes had been laggards, the loops had little kernel time and no parked request, and it ended when the returning nodes connected.
-Those nodes had no profile, so **the cause is reproduced, but not proven for that run.**
+Those nodes had no profile, so **the cause is reproduced, but not proven for that run.** The run of 9db813ec had no such survivor, but neither had the earlier run B.
 
 `ListedDots` groups the dots by key and origin, in position order. A read skips those that the replica holds, and takes only the latest missing write of its key, because a version that supersedes that one supersedes all.
 
@@ -58,5 +89,5 @@ The processes had too few cores, and different amounts in the two runs, so their
 
 ## How the equivalence was checked
 
-`GapIndexTest`, `NodeSetCodecTest`, `ListedDotsTest` and `UndecidedGapWritesTest` compare each index with a scan. 180 seeds, a third of them with old images or lost disks, had the same digest of events before and after the changes up to 98b57afe.
-So had outages of 132 nodes, one with laggards. About 100,000 random changes of gap tables gave the same tables and lookups in both versions.
+`GapIndexTest`, `NodeSetCodecTest`, `OriginIntervalsTest`, `ListedDotsTest`, `UndecidedGapWritesTest` and `UnsettledWriteTest` compare each index and cache with a scan. 180 seeds, a third of them with old images or lost disks, had the same digest of events before and after the changes of each table.
+Up to 98b57afe, so had outages of 132 nodes, one with laggards. About 100,000 random changes of gap tables gave the same tables and lookups in both versions.

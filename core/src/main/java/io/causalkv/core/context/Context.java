@@ -304,16 +304,44 @@ public final class Context {
     private Context uniteLimits(Context other) {
         Context later = timestamp >= other.timestamp ? this : other;
         Context earlier = timestamp >= other.timestamp ? other : this;
+        // An origin is capped at the first position at which both have capped it. The earlier timestamp caps all.
         var united = new ArrayList<Cap>();
-        for (Cap cap : later.caps) {
-            united.add(new Cap(Math.max(cap.position(), earlier.timestamp), cap.origins()));
-            for (Cap otherCap : earlier.caps) {
-                united.add(new Cap(
-                        Math.max(cap.position(), otherCap.position()),
-                        cap.origins().intersectWith(otherCap.origins())));
+        NodeSet laterOnly = NodeSet.EMPTY;
+        NodeSet earlierOnly = NodeSet.EMPTY;
+        int laterIndex = 0;
+        int earlierIndex = 0;
+        while (true) {
+            long laterPosition = later.getCapPosition(laterIndex);
+            long earlierPosition = earlier.getCapPosition(earlierIndex);
+            long position = Math.min(laterPosition, earlierPosition);
+            if (position == earlier.timestamp) {
+                break;
+            }
+            if (laterPosition == position) {
+                laterOnly = laterOnly.uniteWith(later.caps[laterIndex++].origins());
+            }
+            if (earlierPosition == position) {
+                earlierOnly = earlierOnly.uniteWith(earlier.caps[earlierIndex++].origins());
+            }
+            if (laterOnly.intersects(earlierOnly)) {
+                NodeSet common = laterOnly.intersectWith(earlierOnly);
+                united.add(new Cap(position, common));
+                laterOnly = laterOnly.subtract(common);
+                earlierOnly = earlierOnly.subtract(common);
             }
         }
+        if (!laterOnly.isEmpty()) {
+            united.add(new Cap(earlier.timestamp, laterOnly));
+        }
+        for (; laterIndex < later.caps.length; laterIndex++) {
+            united.add(later.caps[laterIndex]);
+        }
         return of(Math.max(epoch, other.epoch), later.timestamp, united);
+    }
+
+    /** Returns the timestamp for the index after the last cap. */
+    private long getCapPosition(int index) {
+        return index < caps.length ? caps[index].position() : timestamp;
     }
 
     private static Dot[] mergeDots(Dot[] left, Dot[] right) {

@@ -8,10 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Indexes the dots of {@link MissedChanges} or {@link UndecidedGapWrites} by partition and position. A hot key has thousands, and is also read most often, so a read
- * must not visit them all. Immutable.
+ * must not visit them all. Its content is immutable.
  */
 public final class ListedDots {
     static final ListedDots EMPTY = new ListedDots(List.of());
@@ -67,22 +68,37 @@ public final class ListedDots {
         }
     }
 
-    private final List<Dot> dots;
-    private final List<Series> allSeries = new ArrayList<>();
-    private final Long2ObjectOpenHashMap<List<Series>> seriesByPartition = new Long2ObjectOpenHashMap<>();
+    /** Most partitions are never read, so each is sorted on demand. */
+    private static final class Partition {
+        private final List<Dot> dots = new ArrayList<>(1);
+        private @Nullable List<Series> series;
 
-    private ListedDots(List<Dot> unsorted) {
-        dots = unsorted.stream().sorted(ListedDots::compareDots).toList();
-        int startIndex = 0;
-        for (int index = 1; index <= dots.size(); index++) {
-            if (index == dots.size() || compareSeries(dots.get(startIndex), dots.get(index)) != 0) {
-                var series = new Series(dots.get(startIndex), dots.subList(startIndex, index));
-                allSeries.add(series);
-                seriesByPartition
-                        .computeIfAbsent(Locator.toPartition(series.first().locator()), _ -> new ArrayList<>(1))
-                        .add(series);
-                startIndex = index;
+        List<Series> getSeries() {
+            if (series == null) {
+                dots.sort(ListedDots::compareDots);
+                series = new ArrayList<>(1);
+                int startIndex = 0;
+                for (int index = 1; index <= dots.size(); index++) {
+                    if (index == dots.size() || compareSeries(dots.get(startIndex), dots.get(index)) != 0) {
+                        series.add(new Series(dots.get(startIndex), dots.subList(startIndex, index)));
+                        startIndex = index;
+                    }
+                }
             }
+            return series;
+        }
+    }
+
+    private final List<Dot> dots;
+    private final Long2ObjectOpenHashMap<Partition> partitions = new Long2ObjectOpenHashMap<>();
+
+    private ListedDots(List<Dot> dots) {
+        this.dots = dots;
+        for (Dot dot : dots) {
+            partitions
+                    .computeIfAbsent(Locator.toPartition(dot.locator()), _ -> new Partition())
+                    .dots
+                    .add(dot);
         }
     }
 
@@ -116,11 +132,16 @@ public final class ListedDots {
 
     /** Returns at least the series whose locators equal {@code locator} in the bits of {@code locatorMask}. */
     public List<Series> getSeries(long locator, long locatorMask) {
-        return Locator.toPartition(~locatorMask) == 0 ? getSeries(locator) : allSeries;
+        return Locator.toPartition(~locatorMask) == 0
+                ? getSeries(locator)
+                : partitions.values().stream()
+                        .flatMap(partition -> partition.getSeries().stream())
+                        .toList();
     }
 
     /** Returns the series in the partition of {@code locator}. */
     public List<Series> getSeries(long locator) {
-        return dots.isEmpty() ? List.of() : seriesByPartition.getOrDefault(Locator.toPartition(locator), List.of());
+        Partition partition = dots.isEmpty() ? null : partitions.get(Locator.toPartition(locator));
+        return partition == null ? List.of() : partition.getSeries();
     }
 }

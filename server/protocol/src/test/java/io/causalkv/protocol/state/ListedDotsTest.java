@@ -63,6 +63,15 @@ class ListedDotsTest {
     }
 
     @Test
+    void listsTheSeriesOfAllPartitionsForAWiderMask() {
+        List<Dot> dots = KEYS.stream().map(key -> Dot.forWrite(0, 1, key)).toList();
+
+        assertThat(ListedDots.EMPTY.addDots(dots).getSeries(0, 0))
+                .map(ListedDots.Series::first)
+                .containsExactlyInAnyOrderElementsOf(dots);
+    }
+
+    @Test
     void visitsOneDotOfAHotKey() {
         Key key = KEYS.getFirst();
         ListedDots dots = ListedDots.EMPTY.addDots(LongStream.rangeClosed(1, 10_000)
