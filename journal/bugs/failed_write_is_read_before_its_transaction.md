@@ -28,3 +28,6 @@ An election waits for the merge of a gap, but for its close only if a peer has c
 **Not covered.** A wiped member that has not copied the register lacks the guard. The collection of a wiped or dead origin's stream commits without a check; a conflicting write gets there only if the origin had aborted it, and no other member has heard of that. Neither was reproduced.
 
 With the fix, 300 seeds of `RaceSeedTest` passed, and 239 of 240 `TRANSACTIONS` seeds. In the other (182), an unfinished import refused a transaction until its last attempt got `DEADLINE_PASSED`, which the oracle counts as avoidable.
+
+**A bug in the fix.** At first a lagging origin also kept its gap open until it had copied its deferred rows. That copy can wait for a result inside the gap to settle, so both waited for good (seed 910341 of the default mix at 9db813ec, found by a model).
+The gap now waits only for the streams. Between its close and the copy of the partition, a read of last resort whose session is older than the outage might still show the write.
