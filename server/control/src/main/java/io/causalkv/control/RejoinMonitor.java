@@ -8,6 +8,9 @@ import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.Json;
 import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -34,7 +37,11 @@ final class RejoinMonitor implements Closeable {
     /** {@link Voters} selects the lowest id of a site that answers. Polling all nodes would be quadratic when many disks are lost. */
     private static final int POLLED_NODES_PER_SITE = 4;
 
+    /** Its absence makes every start check the group, so that a restart cannot skip the check. */
+    private static final String MARKER_FILE_NAME = "control-joined";
+
     private final NodeContext node;
+    private final Path markerFile;
     private final BooleanSupplier hasRaftState;
     private final Thread thread = Thread.ofVirtual().name("causalkv-rejoin").unstarted(this::runChecks);
     private volatile boolean pending;
@@ -42,7 +49,8 @@ final class RejoinMonitor implements Closeable {
     RejoinMonitor(NodeContext node, BooleanSupplier hasRaftState) {
         this.node = node;
         this.hasRaftState = hasRaftState;
-        pending = node.hasStartedWithoutMap() && !hasRaftState.getAsBoolean();
+        markerFile = node.getConfig().dataDirectory().resolve(MARKER_FILE_NAME);
+        pending = !Files.exists(markerFile) || (node.hasStartedWithoutMap() && !hasRaftState.getAsBoolean());
     }
 
     void startMonitoring() {
@@ -71,10 +79,12 @@ final class RejoinMonitor implements Closeable {
             if (isRejoining() && !waitUntilGroupIsComplete(poller)) {
                 LOGGER.warn(
                         "event=control_rejoin_timed_out detail=\"the control plane has no leader, or lacks a voter\"");
+            } else {
+                Files.write(markerFile, new byte[0]);
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
-        } catch (ExecutionException exception) {
+        } catch (ExecutionException | IOException exception) {
             LOGGER.warn("event=control_rejoin_failed cause=\"{}\"", exception.toString());
         } finally {
             pending = false;

@@ -75,7 +75,7 @@ class VoterRepairTest {
             waitUntilAllVotersHaveALog(cluster);
 
             for (int nodeId : voterIds.subList(1, 3)) {
-                cluster.replaceDisk(nodeId);
+                cluster.replaceDisk(nodeId, nodeId == voterIds.get(2));
                 assertThat(cluster.getControlDirectory(nodeId)).isNotEmptyDirectory();
             }
 
