@@ -36,6 +36,5 @@ A reload now closes them, and counts as a move. The first connection after each 
 
 ## What remains
 
-- [A dependency that was unreachable when it was read](bugs/move_drops_stranded_dependency.md).
-- The version floor of failed writes stays at the first site, so such a write can still replace a later transaction at the next.
+- A move between the halves of four groups. Unreachable dependencies, failed writes and larger clusters have [further rules](bugs/move_drops_stranded_dependency.md).
 - Two balancers that use different sites at the same time give two sessions.

@@ -40,6 +40,8 @@ final class ConnectionSession {
     /** At or above the versions of the failed writes of the connection, and of the site's session. */
     private long siteVersionFloor;
 
+    private boolean hasMoveFloor;
+
     /** When the connection first had a result in the site's session. It is refused what a later accepted loss may have undone. */
     private long siteStartMicros = SessionState.NOT_STARTED;
 
@@ -152,6 +154,10 @@ final class ConnectionSession {
         }
         Context knownPast = access == Access.READ ? site.findPastWithoutBound(minReportNumber) : null;
         Context retainedPast = knownPast == null ? null : knownPast.uniteWith(unsharedPast);
+        if (!hasMoveFloor) {
+            hasMoveFloor = true;
+            siteVersionFloor = Math.max(siteVersionFloor, site.computeMoveFloor());
+        }
         siteVersionFloor = Math.max(siteVersionFloor, site.getVersionFloor());
         var commandState = SessionState.createStable(siteContext.uniteWith(unsharedPast), siteVersionFloor);
         commandState.lowerStartTime(siteStartMicros);

@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
+import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -106,6 +112,31 @@ class SiteReadinessTest {
                 await().atMost(TIMEOUT)
                         .until(() -> client.runCommand("GET", "key").contains("balancer has moved"));
             }
+        }
+    }
+
+    /** The put stands for one that failed at the client's last site, and reaches a replica after the move. */
+    @Test
+    void ordersTheTransactionOfAMovedClientAfterItsFailedWrite() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createThreeSiteOptions());
+                NodeConnection origin = TestImports.createConnector(cluster.getMap())
+                        .apply(cluster.getMap().getNodes().getFirst())) {
+            NodeInfo backup = TestClusters.listNodes(cluster, "b").getFirst();
+            waitUntilReady(backup);
+            var version = new Version(origin.fetchState().get().timeMicros(), 1);
+            Thread.sleep(Duration.ofSeconds(3));
+
+            try (var client = new RawClient(backup.respPort())) {
+                assertThat(client.runCommand("INCR", "carts/count")).isEqualTo(":1");
+            }
+
+            assertThat(origin.sendRequest(
+                            id -> new Request.Write(
+                                    id, Key.of("carts", "count"), new byte[] {'7'}, version, Context.EMPTY),
+                            Reply.Done.class))
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("cannot be ordered");
         }
     }
 

@@ -5,6 +5,7 @@ import static io.causalkv.core.wire.ContextCodec.writeContext;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Fields;
+import io.causalkv.protocol.model.StrandedDots;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,12 @@ public sealed interface SiteSessionMessage {
     /** The highest {@code copyNumber} that the sender has logged for the addressee. */
     record CopyReply(long requestId, long copyNumber) implements SiteSessionMessage {}
 
+    /** Asks the addressee to add the sender's {@code entry} to its gap table. It belongs to no term. */
+    record StrandedRequest(StrandedDots entry) implements SiteSessionMessage {}
+
+    /** States that the sender has logged the entry with {@code position}. */
+    record StrandedReply(long position) implements SiteSessionMessage {}
+
     static void writeMessage(ByteBuf output, SiteSessionMessage message) {
         switch (message) {
             case Report report ->
@@ -104,6 +111,8 @@ public sealed interface SiteSessionMessage {
                 output.writeByte(8).writeLong(request.requestId).writeLong(request.copyNumber);
             case CopyReply reply ->
                 output.writeByte(9).writeLong(reply.requestId).writeLong(reply.copyNumber);
+            case StrandedRequest request -> GapFields.writeStrandedDots(output.writeByte(10), request.entry);
+            case StrandedReply reply -> output.writeByte(11).writeLong(reply.position);
             case PastReply reply ->
                 writeContext(
                         output.writeByte(5)
@@ -135,6 +144,8 @@ public sealed interface SiteSessionMessage {
             case 6 -> new Recovering();
             case 8 -> new CopyRequest(input.readLong(), input.readLong());
             case 9 -> new CopyReply(input.readLong(), input.readLong());
+            case 10 -> new StrandedRequest(GapFields.readStrandedDots(input));
+            case 11 -> new StrandedReply(input.readLong());
             default -> throw Fields.createMalformed("unknown site session message type " + type);
         };
     }

@@ -28,16 +28,19 @@ public final class GroupQuorum {
      * a replica, since a new node cannot run before a map has it.
      */
     public static GroupQuorum createForCluster(ClusterMap map) {
+        return new GroupQuorum(map, listCountedNodeIds(map));
+    }
+
+    /** Returns the nodes of {@link #createForCluster}. */
+    public static IntStream listCountedNodeIds(ClusterMap map) {
         NodeSet participantIds = map.findParticipantIds();
         Set<Integer> changedSiteIds = map.getProperties().leaseGrantorTerms().stream()
                 .filter(term -> term.firstEpoch() > 0)
                 .map(LeaseGrantorTerm::siteId)
                 .collect(Collectors.toSet());
-        return new GroupQuorum(
-                map,
-                map.getNodes().stream()
-                        .filter(node -> participantIds.contains(node.id()) || !changedSiteIds.contains(node.siteId()))
-                        .mapToInt(Node::id));
+        return map.getNodes().stream()
+                .filter(node -> participantIds.contains(node.id()) || !changedSiteIds.contains(node.siteId()))
+                .mapToInt(Node::id);
     }
 
     public int getRequiredCount() {

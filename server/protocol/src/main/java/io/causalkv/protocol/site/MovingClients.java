@@ -1,6 +1,8 @@
 package io.causalkv.protocol.site;
 
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.protocol.node.LocalNode;
 
 /**
@@ -9,7 +11,10 @@ import io.causalkv.protocol.node.LocalNode;
  *
  * <ul>
  *   <li>a result is answered only once the frontier covers it;
- *   <li>a command runs under a frontier that is at most {@link #MAX_FRONTIER_AGE_MICROS} old.
+ *   <li>a command runs under a frontier that is at most {@link #MAX_FRONTIER_AGE_MICROS} old, and not while the silent sites could have
+ *       a frontier of their own;
+ *   <li>a dot that no frontier can cover travels beside it ({@link StrandedDotExchange});
+ *   <li>a transaction wins over every failed write that its client may have left at another site.
  * </ul>
  *
  * <p>The balancer leaves a longer time between two sites, so the next site's frontier has passed every earlier result.
@@ -22,15 +27,39 @@ final class MovingClients {
 
     private final LocalNode node;
     private final SiteFrontier frontier;
+    private final StrandedDotExchange strandedDots;
     private long endMicros = Long.MIN_VALUE;
+    private boolean mayHaveOtherHalf;
 
     MovingClients(LocalNode node, SiteFrontier frontier) {
         this.node = node;
         this.frontier = frontier;
+        strandedDots = new StrandedDotExchange(node, frontier);
     }
 
     void recordHealthCheck() {
         endMicros = node.getMonotonicMicros() + DURATION_MICROS;
+        mayHaveOtherHalf = frontier.mayHaveOtherHalf();
+    }
+
+    StrandedDotExchange getStrandedDots() {
+        return strandedDots;
+    }
+
+    void handleTick() {
+        strandedDots.handleTick();
+        mayHaveOtherHalf = isActive() && frontier.mayHaveOtherHalf();
+    }
+
+    boolean mayHaveOtherHalf() {
+        return mayHaveOtherHalf;
+    }
+
+    /** See {@link SiteSession#computeMoveFloor}. */
+    long computeMoveFloor() {
+        return isActive() && FeatureLevels.hasLevel6(node.getMap())
+                ? node.clock().getTimeMicros() - MAX_FRONTIER_AGE_MICROS
+                : 0;
     }
 
     /** Returns whether the rules apply. */
@@ -41,11 +70,24 @@ final class MovingClients {
     boolean mayStartCommand() {
         return !isActive()
                 || (node.clock().isEstablished()
+                        && !mayHaveOtherHalf
                         && frontier.getLimits().getTimestamp()
                                 >= node.clock().getTimeMicros() - MAX_FRONTIER_AGE_MICROS);
     }
 
+    /** Publishes the stranded dots of {@code result}. */
     boolean mayAnswer(Context result) {
-        return !isActive() || result.getDots().stream().noneMatch(frontier::isPending);
+        if (!isActive()) {
+            return true;
+        }
+        boolean mayAnswer = true;
+        for (int index = 0; index < result.getDotCount(); index++) {
+            Dot dot = result.getDot(index);
+            mayAnswer &= !frontier.isPending(dot)
+                    && (!frontier.isStranded(dot)
+                            || !FeatureLevels.hasLevel6(node.getMap())
+                            || strandedDots.requestDot(dot));
+        }
+        return mayAnswer;
     }
 }

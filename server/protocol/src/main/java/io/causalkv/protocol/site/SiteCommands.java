@@ -80,7 +80,11 @@ final class SiteCommands {
             return past;
         }
         SiteFrontier frontier = environment.frontier();
-        return movingClients.mayStartCommand() ? frontier.addGapDots(past).uniteWith(frontier.getLimits()) : null;
+        return movingClients.mayStartCommand()
+                ? frontier.addGapDots(past)
+                        .uniteWith(frontier.getLimits())
+                        .uniteWith(movingClients.getStrandedDots().getStrandedPast())
+                : null;
     }
 
     private boolean isShared(Context context, long versionFloor) {
@@ -263,7 +267,11 @@ final class SiteCommands {
     private Refusal refuseWithOldFrontier() {
         return new Refusal(
                 ErrorCode.ISOLATED,
-                "the frontier of node " + node.id() + " has stopped, so it may lack the writes of a client that a load"
+                "the frontier of node " + node.id()
+                        + (environment.movingClients().mayHaveOtherHalf()
+                                ? " omits three failure groups"
+                                : " has stopped")
+                        + ", so it may lack the writes of a client that a load"
                         + " balancer has moved from another site; a session with a token does not need it",
                 false);
     }

@@ -3,12 +3,15 @@ package io.causalkv.protocol.site;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.model.GapTable;
 import io.causalkv.protocol.model.UnverifiedLimits;
+import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.state.DotCoverage;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * serve the commands' operations, and this one uses the frontier and the gaps that it has heard of.
  */
 record SiteFrontier(LocalNode node, FrontierTracker tracker, ContextCompactor compactor, DotCoverage coverage) {
+    private static final int TOLERATED_GROUP_COUNT = 2;
+
     /** Returns whether a log batch has been in flight for half a failure timeout, as on a full or stalled disk. */
     static boolean isLogStalled(LocalNode node) {
         return node.commits().getBatchAgeMicros() > node.getTimeoutMicros() / 2;
@@ -41,6 +46,27 @@ record SiteFrontier(LocalNode node, FrontierTracker tracker, ContextCompactor co
                 : NodeSet.EMPTY;
     }
 
+    /**
+     * Returns whether the silent sites are enough for a frontier of their own. In a cluster of four groups that is false, because two
+     * silent ones are an outage that must be served.
+     */
+    boolean mayHaveOtherHalf() {
+        ClusterMap map = node.getMap();
+        NodeSet runningIds = tracker.getRunningNodes();
+        var silentSiteIds = new BitSet();
+        silentSiteIds.set(0, map.getSites().size());
+        map.getNodes().stream()
+                .filter(other -> runningIds.contains(other.id()))
+                .forEach(other -> silentSiteIds.clear(other.siteId()));
+        if (silentSiteIds.cardinality() <= TOLERATED_GROUP_COUNT || !tracker.isConnected()) {
+            return false;
+        }
+        var quorum = GroupQuorum.createForCluster(map);
+        return quorum.getRequiredCount() > TOLERATED_GROUP_COUNT
+                && quorum.isMetBy(GroupQuorum.listCountedNodeIds(map)
+                        .filter(id -> silentSiteIds.get(map.getNode(id).siteId())));
+    }
+
     /** See {@link UnverifiedLimits#addGapDots}. */
     Context addGapDots(Context context) {
         return isLogStalled(node)
@@ -53,6 +79,16 @@ record SiteFrontier(LocalNode node, FrontierTracker tracker, ContextCompactor co
         return !FloorDot.isFloorDot(dot)
                 && !(isLogStalled(node) && isCoveredUnlogged(getLimits(), dot))
                 && coverage.findCoveringPosition(dot, node.state().getFrontier()) == DotCoverage.PENDING;
+    }
+
+    boolean isCovered(Dot dot) {
+        return coverage.findCoveringPosition(dot, node.state().getFrontier()) > 0;
+    }
+
+    /** Returns whether no reachable replica has {@code dot}, so that the frontier will not cover it. */
+    boolean isStranded(Dot dot) {
+        return !FloorDot.isFloorDot(dot)
+                && coverage.findCoveringPosition(dot, node.state().getFrontier()) == DotCoverage.UNREACHABLE;
     }
 
     Context compactContext(Context context) {

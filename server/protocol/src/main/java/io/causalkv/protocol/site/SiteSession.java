@@ -129,6 +129,14 @@ public final class SiteSession {
         return commands == null ? 0 : FloorDot.findFloor(commands.getKnownPast());
     }
 
+    /**
+     * Returns the version floor of a connection that a load balancer may have moved here, or 0. Call it once, when {@link #findPast} has
+     * first succeeded for that connection. The last site cannot pass the real floor on, since its isolation may be why the write has failed.
+     */
+    public long computeMoveFloor() {
+        return environment.movingClients().computeMoveFloor();
+    }
+
     /** Returns the known past without the bound that {@link #findPast} adds for reads, or null if it adds none. */
     public @Nullable Context findPastWithoutBound(long minReportNumber) {
         if (commands == null || commands.findPast(Access.WRITE, minReportNumber) != null) {
@@ -172,6 +180,10 @@ public final class SiteSession {
         switch (message.body()) {
             case SiteSessionMessage.CopyRequest request -> copies.handleRequest(senderId, request);
             case SiteSessionMessage.CopyReply reply -> copies.handleReply(senderId, reply);
+            case SiteSessionMessage.StrandedRequest request ->
+                environment.movingClients().getStrandedDots().handleRequest(senderId, request);
+            case SiteSessionMessage.StrandedReply reply ->
+                environment.movingClients().getStrandedDots().handleReply(senderId, reply);
             default -> dispatchMessage(senderId, message);
         }
         deliverLocalMessages();
@@ -179,6 +191,7 @@ public final class SiteSession {
 
     public void handleTick() {
         records.handleTick();
+        environment.movingClients().handleTick();
         if (node.state().getMaxSiteContextTimestamp() > 0 || !leaseGrantorsBySiteId.isEmpty()) {
             copies.handleTick();
         }
@@ -258,7 +271,10 @@ public final class SiteSession {
             case SiteSessionMessage.Release release -> getLeaseGrantor(term).handleRelease(release.holderId());
             case SiteSessionMessage.PastReply reply -> getLeaseGrantor(term).handlePastReply(senderId, reply);
             case SiteSessionMessage.PastRequest request -> handlePastRequest(senderId, term, request);
-            case SiteSessionMessage.CopyRequest _, SiteSessionMessage.CopyReply _ ->
+            case SiteSessionMessage.CopyRequest _,
+                    SiteSessionMessage.CopyReply _,
+                    SiteSessionMessage.StrandedRequest _,
+                    SiteSessionMessage.StrandedReply _ ->
                 throw new IllegalStateException("message=" + message + " belongs to no term");
             case SiteSessionMessage.Recovering _ -> {
                 if (commands != null) {

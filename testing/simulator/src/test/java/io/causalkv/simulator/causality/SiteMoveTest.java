@@ -10,6 +10,8 @@ import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.site.SiteSession.Access;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.oracle.CheckedSession;
@@ -37,16 +39,13 @@ class SiteMoveTest {
     private static final Key MESSAGE = ScriptedCluster.getKeys(0).getFirst();
     private static final Key LISTING = ScriptedCluster.getKeys(1).getFirst();
 
-    private final ScriptedCluster cluster = ScriptedCluster.startCluster();
-    private final CheckedSiteSession session = new CheckedSiteSession(
-            cluster.getCluster(), cluster.testbed.ledger(), OperationListener.NONE, cluster.testbed.faults(), 0);
-    private final List<SimulatedClient> clients = ScriptedCluster.MAP.getSites().stream()
-            .map(site -> new SimulatedClient(cluster.getCluster(), site, EngineConfig.DEFAULT.withRebindEnabled(false)))
-            .toList();
+    private ScriptedCluster cluster;
+    private CheckedSiteSession session;
+    private List<SimulatedClient> clients;
 
     @BeforeEach
-    void recoverSessions() {
-        cluster.runFor(5 * SECOND);
+    void startDefaultCluster() {
+        startCluster(ScriptedCluster.MAP);
     }
 
     @Test
@@ -94,22 +93,74 @@ class SiteMoveTest {
         assertThat(answeredCount).isGreaterThan(150);
     }
 
-    /** See journal/bugs/move_drops_stranded_dependency.md. */
-    @Test
-    void isExpectedToFailToKeepADependencyThatWasUnreachableWhenItWasRead() {
+    /** The next site may have been down during the read, and the first may restart after it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsADependencyThatWasUnreachableWhenItWasRead(boolean restartsSites) {
         ScriptedCluster.Session writer = cluster.openSession(3);
+        Key otherKey = ScriptedCluster.getKeys(0).getLast();
+        writer.putValue(otherKey);
+        cluster.runFor(SECOND);
         writer.getValue(MESSAGE);
-        cluster.cutLinks(60 * SECOND, 2, 0, 1);
-        writer.putValue(MESSAGE);
-        cluster.injectFault(NodeAction.POWER_LOSS, 60 * SECOND, 0, 1);
+        cluster.cutLinks(40 * SECOND, 2, 0, 1);
+        Version message = writer.putValue(MESSAGE);
+        cluster.injectFault(NodeAction.POWER_LOSS, 40 * SECOND, 0, 1);
         Version listing = writer.putValue(LISTING);
         cluster.runFor(6 * SECOND);
+        if (restartsSites) {
+            cluster.injectFault(NodeAction.KILL, SECOND / 2, 4);
+        }
         assertThat(getVersion(5, LISTING)).contains(listing);
+        if (restartsSites) {
+            cluster.injectFault(NodeAction.KILL, SECOND, 5);
+            cluster.runFor(5 * SECOND);
+        }
         cluster.runFor(MOVE_MICROS);
 
-        assertThatThrownBy(() -> getVersion(4, MESSAGE))
+        assertThat(getVersion(4, MESSAGE)).isEmpty();
+        assertThat(getVersion(4, otherKey)).isPresent();
+
+        cluster.runFor(55 * SECOND);
+        assertThat(getVersion(4, MESSAGE)).contains(message);
+    }
+
+    @Test
+    void isRefusedInTheOtherHalfOfAPartition() {
+        writeInOneHalf();
+
+        assertThat(getVersion(2, MESSAGE)).isEmpty();
+    }
+
+    /** A known issue: journal/bugs/move_drops_stranded_dependency.md. Among four groups, either half must serve. */
+    @Test
+    void isExpectedToFailToKeepItsWriteInTheOtherHalfOfFourGroups() {
+        startCluster(ScriptedCluster.groupSites(ScriptedCluster.MAP, "a", "b", "c", "d", "d", "a"));
+        writeInOneHalf();
+
+        assertThatThrownBy(() -> getVersion(2, MESSAGE))
                 .isInstanceOf(Violation.class)
                 .hasMessageContaining("its causal past includes");
+    }
+
+    private void startCluster(ClusterMap map) {
+        cluster = ScriptedCluster.startCluster(map, ProtocolConfig.DEFAULT);
+        session = new CheckedSiteSession(
+                cluster.getCluster(), cluster.testbed.ledger(), OperationListener.NONE, cluster.testbed.faults(), 0);
+        clients = map.getSites().stream()
+                .map(site ->
+                        new SimulatedClient(cluster.getCluster(), site, EngineConfig.DEFAULT.withRebindEnabled(false)))
+                .toList();
+        cluster.runFor(5 * SECOND);
+    }
+
+    private void writeInOneHalf() {
+        assertThat(putValue(0, MESSAGE)).isPresent();
+        for (int nodeId : List.of(0, 1, 5)) {
+            cluster.cutLinks(30 * SECOND, nodeId, 2, 3, 4);
+        }
+        cluster.runFor(5 * SECOND);
+        putValue(0, MESSAGE);
+        cluster.runFor(MOVE_MICROS);
     }
 
     private int runRandomCommands(RandomGenerator random, int siteId) {

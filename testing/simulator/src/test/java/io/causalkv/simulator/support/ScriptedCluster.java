@@ -140,6 +140,16 @@ public final class ScriptedCluster {
                 new Topology("scripted", sites, List.of(new Keyspace("", 3, List.of()))), nodes, shards);
     }
 
+    /** Returns {@code map} with each site in the failure group that {@code groupNames} has at its id. */
+    public static ClusterMap groupSites(ClusterMap map, String... groupNames) {
+        List<Site> sites = map.getSites().stream()
+                .map(site -> new Site(
+                        site.id(), site.name(), site.region(), List.of(groupNames[site.id()]), site.roundTripMicros()))
+                .toList();
+        return MapGenerator.assembleMap(
+                new Topology("grouped", sites, map.getKeyspaces()), map.getNodes(), map.getShards());
+    }
+
     /** Returns the successor of {@code map}, which has two shards, in which shard 2 has half of the keys of shard 0. */
     public static ClusterMap splitFirstShard(ClusterMap map) {
         Shard parent = map.getShards().getFirst();
