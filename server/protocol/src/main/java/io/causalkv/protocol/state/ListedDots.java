@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,17 +90,11 @@ public final class ListedDots {
         }
     }
 
-    private final List<Dot> dots;
-    private final Long2ObjectOpenHashMap<Partition> partitions = new Long2ObjectOpenHashMap<>();
+    /** One index for each call of {@link #addDots}, so that an addition takes no time for the earlier dots. */
+    private final List<Long2ObjectOpenHashMap<Partition>> layers;
 
-    private ListedDots(List<Dot> dots) {
-        this.dots = dots;
-        for (Dot dot : dots) {
-            partitions
-                    .computeIfAbsent(Locator.toPartition(dot.locator()), _ -> new Partition())
-                    .dots
-                    .add(dot);
-        }
+    private ListedDots(List<Long2ObjectOpenHashMap<Partition>> layers) {
+        this.layers = layers;
     }
 
     private static int compareDots(Dot left, Dot right) {
@@ -121,27 +116,47 @@ public final class ListedDots {
         if (added.isEmpty()) {
             return this;
         }
-        var united = new ArrayList<>(dots);
-        united.addAll(added);
+        var layer = new Long2ObjectOpenHashMap<Partition>();
+        for (Dot dot : added) {
+            layer.computeIfAbsent(Locator.toPartition(dot.locator()), _ -> new Partition())
+                    .dots
+                    .add(dot);
+        }
+        var united = new ArrayList<>(layers);
+        united.add(layer);
         return new ListedDots(united);
     }
 
-    List<Dot> getDots() {
-        return dots;
+    /** Returns all dots, in no particular order. */
+    List<Dot> listDots() {
+        return streamPartitions().flatMap(partition -> partition.dots.stream()).toList();
     }
 
     /** Returns at least the series whose locators equal {@code locator} in the bits of {@code locatorMask}. */
     public List<Series> getSeries(long locator, long locatorMask) {
         return Locator.toPartition(~locatorMask) == 0
                 ? getSeries(locator)
-                : partitions.values().stream()
+                : streamPartitions()
                         .flatMap(partition -> partition.getSeries().stream())
                         .toList();
     }
 
-    /** Returns the series in the partition of {@code locator}. */
+    /** Returns the series in the partition of {@code locator}. Each layer has its own. */
     public List<Series> getSeries(long locator) {
-        Partition partition = dots.isEmpty() ? null : partitions.get(Locator.toPartition(locator));
-        return partition == null ? List.of() : partition.getSeries();
+        List<Series> found = List.of();
+        for (int index = 0; index < layers.size(); index++) {
+            Partition partition = layers.get(index).get(Locator.toPartition(locator));
+            if (partition != null && found.isEmpty()) {
+                found = partition.getSeries();
+            } else if (partition != null) {
+                found = new ArrayList<>(found);
+                found.addAll(partition.getSeries());
+            }
+        }
+        return found;
+    }
+
+    private Stream<Partition> streamPartitions() {
+        return layers.stream().flatMap(layer -> layer.values().stream());
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.core.Key;
 import io.causalkv.core.Locator;
 import io.causalkv.core.context.Dot;
+import io.causalkv.protocol.message.PeerMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -69,6 +70,19 @@ class ListedDotsTest {
         assertThat(ListedDots.EMPTY.addDots(dots).getSeries(0, 0))
                 .map(ListedDots.Series::first)
                 .containsExactlyInAnyOrderElementsOf(dots);
+    }
+
+    @Test
+    void indexesEachDotOfARepeatedListOnce() {
+        List<Dot> dots = KEYS.stream().map(key -> Dot.forWrite(0, 1, key)).toList();
+        MissedChanges missed = MissedChanges.NONE;
+
+        for (int dotCount : new int[] {2, 2, 4, 3}) {
+            missed = missed.addList(
+                    new PeerMessage.ChangeList(0, 0, 7, 0, List.of(), dots.subList(0, dotCount), List.of(), null));
+        }
+
+        assertThat(missed.getDots().listDots()).containsExactlyInAnyOrderElementsOf(dots);
     }
 
     @Test

@@ -28,7 +28,7 @@ class UndecidedGapWritesTest {
                 case 5 -> writes.removeWrite(expected.remove(random.nextInt(expected.size())));
                 case 6 -> assertThat(writes.listWrites()).isEqualTo(expected);
                 default ->
-                    assertThat(writes.getDots().getDots().stream()
+                    assertThat(writes.getDots().listDots().stream()
                                     .filter(writes::isUndecided)
                                     .sorted()
                                     .toList())
