@@ -49,8 +49,7 @@ Those lie after the end of the peer's disk, which is the start of its gap. So th
 
 The cost: a node that fails together with a peer's restart needs an operator, and so does one whose observers have all restarted since.
 
-[One execution](bugs/replacement_removes_last_copy.md) is left. B stops, and O is imaged. B returns, only O hears it, they commit a write, and both stop. O starts from the image. Every other node has the state and inputs
-of the execution in which B stayed dead and O rebooted, which must end with a replacement.
+A node can also return after the image, heard only by that peer. From level 6, [a third node logs such a return](bugs/replacement_removes_last_copy.md) before the two commit a write.
 
 ## Readiness for Redis
 

@@ -32,6 +32,7 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | guards | the flag 4 in that byte, also before a register (`GuardFields`) | [plain writes that conflict with a decision](guards.md) |
 | withheld acknowledgments | the tags 65,536 plus an origin's id, and the tag 21, of a replica's status | the first conflicting write of a stream; the time up to which a new or wiped member lacks guards |
 | conflicts inside gaps | the tag 25 of a replica's status | [a failed write commits only after the result that replaces it](bugs/failed_write_is_read_before_its_transaction.md) |
+| liveness notices | log record type 75, peer message types 82 and 83, and the shard id -1 in a report to the control plane | [a replacement waits for a node that has returned](bugs/replacement_removes_last_copy.md) |
 | stranded dots | the sign bit of `closedThrough` in the gap table, and the site session's message types 10 and 11 | [a moved Redis client keeps its unreachable dependencies](bugs/move_drops_stranded_dependency.md) |
 | copy numbers | log record type 65, and the site session's message types 8 and 9 | a lease grantor [detects a clone](host-state.md#a-clone-that-has-voted) of its directories |
 | a site's version floor | a dot with the origin 65,535 and the locator `7fff9d41c7e20804` in a site's past (`FloorDot`) | a transaction wins over the failed writes of the site's other connections |

@@ -29,6 +29,9 @@ import java.util.stream.Collectors;
 
 /** The encoding of one type of command payload or Raft entry. Each starts with the format version. */
 record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader) {
+    /** The entry of a report's replicas whose watermarks are {@link NodeProgress#liveThroughByNodeId}. Earlier releases ignore it. */
+    private static final int LIVENESS_SHARD_ID = -1;
+
     static final ControlCodec<Target> TARGET = new ControlCodec<>(ControlCodec::writeTarget, ControlCodec::readTarget);
     static final ControlCodec<ControlState> STATE =
             new ControlCodec<>(ControlCodec::writeState, ControlCodec::readState);
@@ -130,7 +133,14 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
         output.writeLong(report.timeMicros()).writeInt(report.maxFeatureLevel());
         ContextCodec.writeNodeSet(output, report.heardNodes());
         output.writeInt(report.progress().epoch());
-        writeEntries(output, report.progress().replicas(), ControlCodec::writeReplica);
+        var replicas = new TreeMap<>(report.progress().replicas());
+        Map<Integer, Long> liveThroughByNodeId = report.progress().liveThroughByNodeId();
+        if (!liveThroughByNodeId.isEmpty()) {
+            replicas.put(
+                    LIVENESS_SHARD_ID,
+                    new ReplicaProgress(true, false, 0, false, false, liveThroughByNodeId, NodeSet.EMPTY, Map.of()));
+        }
+        writeEntries(output, replicas, ControlCodec::writeReplica);
     }
 
     private static NodeReport readReport(ByteBuf input) {
@@ -140,7 +150,14 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
                 input.readLong(),
                 input.readInt(),
                 ContextCodec.readNodeSet(input),
-                new NodeProgress(input.readInt(), readEntries(input, ControlCodec::readReplica)));
+                readProgress(input));
+    }
+
+    private static NodeProgress readProgress(ByteBuf input) {
+        int epoch = input.readInt();
+        var replicas = new TreeMap<>(readEntries(input, ControlCodec::readReplica));
+        ReplicaProgress liveness = replicas.remove(LIVENESS_SHARD_ID);
+        return new NodeProgress(epoch, replicas, liveness == null ? Map.of() : liveness.completeByOrigin());
     }
 
     private static void writeReplica(ByteBuf output, ReplicaProgress replica) {

@@ -22,7 +22,12 @@ class ControlCodecTest {
                 NodeSet.of(0, Limits.MAX_NODE_ID),
                 Map.of(0, 5L, Limits.MAX_NODE_ID, 6L));
         var report = new NodeReport(
-                1, NodeReport.RaftRole.FOLLOWER, 10, 3, NodeSet.of(1), new NodeProgress(2, Map.of(4, replica)));
+                1,
+                NodeReport.RaftRole.FOLLOWER,
+                10,
+                3,
+                NodeSet.of(1),
+                new NodeProgress(2, Map.of(4, replica), Map.of(3, 9L)));
 
         assertThat(ControlCodec.REPORT.decode(ControlCodec.REPORT.encode(report)))
                 .isEqualTo(report);

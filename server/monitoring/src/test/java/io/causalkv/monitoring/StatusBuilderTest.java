@@ -247,6 +247,7 @@ class StatusBuilderTest {
                 0,
                 0,
                 0,
-                List.of());
+                List.of(),
+                Map.of());
     }
 }

@@ -14,6 +14,7 @@ import io.causalkv.protocol.state.Checkpointer;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Read-only queries about a node, for administration, monitoring and tests. Not thread-safe. */
 public final class NodeInspector {
@@ -37,6 +38,8 @@ public final class NodeInspector {
     }
 
     public NodeDiagnostics getDiagnostics() {
+        Map<Integer, Long> liveThroughByNodeId = node.state().collectLiveThroughByNodeId();
+        liveThroughByNodeId.keySet().removeIf(frontier.getRunningNodes()::contains);
         return new NodeDiagnostics(
                 node.id(),
                 node.getMap().getEpoch(),
@@ -51,7 +54,8 @@ public final class NodeInspector {
                 node.commits().getBatchAgeMicros(),
                 dependencyForwarder.getHandoffCount(),
                 requests.countWaitingRequests(),
-                node.state().getReplicas().stream().map(this::describeReplica).toList());
+                node.state().getReplicas().stream().map(this::describeReplica).toList(),
+                liveThroughByNodeId);
     }
 
     public VersionStore getStore() {

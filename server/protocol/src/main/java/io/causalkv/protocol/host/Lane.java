@@ -15,6 +15,8 @@ public enum Lane {
                 || content instanceof PeerMessage.RouteProbe
                 || content instanceof PeerMessage.ExclusionRequest
                 || content instanceof PeerMessage.ExclusionReply
+                || content instanceof PeerMessage.LivenessNotice
+                || content instanceof PeerMessage.LivenessLogged
                 || content instanceof PeerMessage.SiteSession) {
             return FRONTIER;
         }

@@ -1,5 +1,6 @@
 package io.causalkv.protocol.state;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.protocol.message.ClusterCreation;
@@ -48,6 +49,8 @@ final class SnapshotBuilder {
         records.add(new LogRecord.FrontierAdvanced(state.getFrontier(), state.getSettleFrontier()));
         records.addAll(state.listSiteContexts());
         records.addAll(state.listRegisteredCopies());
+        state.collectLiveThroughByNodeId()
+                .forEach((id, micros) -> records.add(new PeerMessage.LivenessNotice(NodeSet.of(id), micros)));
         holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));
         holds.getActiveHolds().forEach(hold -> records.addAll(holds.listPropagations(hold.name())));
         records.addAll(holds.listBackupHolds());

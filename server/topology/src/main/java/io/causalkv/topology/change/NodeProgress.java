@@ -8,8 +8,13 @@ import java.util.Map;
  *
  * @param epoch the epoch of the node's map
  * @param replicas by shard id
+ * @param liveThroughByNodeId for silent nodes, the cluster time up to which the node has logged that they may have committed writes
  */
-public record NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas) {
+public record NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas, Map<Integer, Long> liveThroughByNodeId) {
+    public NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas) {
+        this(epoch, replicas, Map.of());
+    }
+
     /**
      * The state of one replica that a change depends on.
      *

@@ -136,17 +136,21 @@ public record ReplacementPlanner(
 
     /**
      * A peer that has restarted without an answer from {@code nodeId} may be an old image, and then lacks what the two
-     * acknowledged after the end of its disk. That is nothing if the node's stream had stopped by then, and this voter has
-     * observed its silence ever since.
+     * acknowledged after the end of its disk. That is nothing if the node's stream had stopped by then, this voter has
+     * observed its silence ever since, and no node has logged a later return.
      */
     private boolean mayHaveRunBesideLostPeriod(int nodeId) {
         long silenceStartMicros = silenceStartByNodeId.getOrDefault(nodeId, Long.MAX_VALUE);
+        long liveThroughMicros = reports.values().stream()
+                .mapToLong(report -> report.liveThroughByNodeId().getOrDefault(nodeId, 0L))
+                .max()
+                .orElse(0);
         return reports.values().stream()
                 .flatMap(report -> report.replicas().values().stream())
                 .anyMatch(replica -> {
                     Long gapStart = replica.gapStartByUnansweredId().get(nodeId);
                     return gapStart != null
-                            && (silenceStartMicros >= gapStart
+                            && (Math.max(silenceStartMicros, liveThroughMicros) >= gapStart
                                     || replica.getComplete(nodeId) >= gapStart - MAX_STREAM_LAG_MICROS);
                 });
     }

@@ -44,12 +44,13 @@ final class SimulatedChangeIndex {
         return entries.size();
     }
 
-    VersionStore.@Nullable ChangePage readPage(VersionStore.ChangeQuery query) {
+    VersionStore.@Nullable ChangePage readPage(VersionStore.ChangeQuery query, boolean mayShorten) {
         if (unindexedPosition > query.sincePosition()) {
             return null;
         }
-        long endOffset =
-                random.drawChance(0.2) ? Math.min(query.endOffset(), query.startOffset() + 5) : query.endOffset();
+        long endOffset = mayShorten && random.drawChance(0.2)
+                ? Math.min(query.endOffset(), query.startOffset() + 5)
+                : query.endOffset();
         var changes = new ArrayList<VersionStore.IndexedChange>();
         long offset = query.startOffset();
         for (; offset < endOffset && changes.size() < query.limit(); offset++) {

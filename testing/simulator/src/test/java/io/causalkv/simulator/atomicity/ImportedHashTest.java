@@ -244,6 +244,8 @@ final class ImportedHashTest {
         hash.cluster.runFor(2 * SECOND);
 
         assertConflict(createConfirmation(header));
+        // The origin replies before it has logged the withdrawal's commit.
+        hash.cluster.runFor(SECOND);
         hash.cluster.sendWrite(2, header);
         assertConflict(createConfirmation(header));
 
@@ -257,6 +259,7 @@ final class ImportedHashTest {
         long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
         importField("deleted");
         importField("witness");
+        hash.cluster.runFor(SECOND);
         Request.Write header = createHeader(expiry);
         List<Request.Write> writes = List.of(header, createConfirmation(header));
         writes.forEach(write -> hash.cluster.sendWrite(1, write));

@@ -200,6 +200,8 @@ final class ScanBoundsTest {
         settleWrites(otherKeys, false);
 
         List<Reply> replies = sendRequests(List.of(createRangeRead(Context.EMPTY, 1)));
+        // A read of two pages counts as a large one.
+        cluster.getNode(0).disableShortPages();
         Reply otherReply = cluster.sendRequest(
                 0,
                 new Request.Scan(

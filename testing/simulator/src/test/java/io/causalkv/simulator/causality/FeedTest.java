@@ -103,6 +103,10 @@ class FeedTest {
         }
 
         for (int nodeId = 0; nodeId < 3; nodeId++) {
+            // Each short page of the index would use up one of the spare reads.
+            cluster.getCluster().getNodes().stream()
+                    .filter(SimulatedNode::isRunning)
+                    .forEach(SimulatedNode::disableShortPages);
             IntStream.range(0, 14).forEach(_ -> readPage());
             cluster.injectFault(Fault.NodeAction.KILL, 5 * SECOND, nodeId);
             cluster.runFor(3 * SECOND);
