@@ -70,6 +70,11 @@ final class Router {
         } else if (link.isSaturated() && !QueuePolicy.mayBypassQueue(operation, link, nowMicros)) {
             QueuePolicy.waitForCapacity(operation, link, nowMicros);
         } else if (!OutagePolicy.isSoleSurvivor(operation, target, route, link, nowMicros)) {
+            if (operation.isWrite() && link.mayHaveFailedUnnoticed(nowMicros)) {
+                // The other links must be open by the time the attempt is overdue, because the probes have ended by
+                // then.
+                probeReplicas(operation, target, route, nowMicros);
+            }
             operation.sendAttempt(link, nowMicros);
             if (OutagePolicy.expectsReadRefusals(operation, target, nowMicros)) {
                 sendToOtherSurvivors(operation, target, route, link, nowMicros);

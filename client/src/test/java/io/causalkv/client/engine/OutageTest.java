@@ -272,7 +272,7 @@ class OutageTest extends EngineFixture {
     }
 
     @Test
-    void isExpectedToFailToReachALaggingReplicaAfterAnAttemptOnAStaleLinkToADeadOne() {
+    void reachesALaggingReplicaAfterAnAttemptOnAStaleLinkToADeadOne() {
         cluster.map = FakeCluster.createMapWithSpacing(80_000, 0, 0, 1, 2);
         restartEngine(CONFIG.withSite("s3"));
         runPut().getResult();
@@ -282,7 +282,7 @@ class OutageTest extends EngineFixture {
         cluster.nodes.get(2).mode = Mode.SILENT;
         cluster.runFor(6_000_000);
 
-        assertThat(runPut().getFailure().code()).isEqualTo(ErrorCode.UNREACHABLE);
+        assertThat(runPut().getResult()).isNotNull();
     }
 
     /** Fails node 0. The other members are current, and refuse every get. */
