@@ -11,6 +11,8 @@ A Redis client without a token that a load balancer moves relies on the frontier
 | The client is moved to the other live half of a partition, and misses its write | A node behind a balancer refuses commands without a token while three independent groups are silent | They are also refused if those groups are really down, which is beyond P3 |
 
 - **Tests:** `SiteMoveTest.keepsADependencyThatWasUnreachableWhenItWasRead` and `isRefusedInTheOtherHalfOfAPartition`, and `SiteReadinessTest.ordersTheTransactionOfAMovedClientAfterItsFailedWrite` on node processes.
+- **A bug in the fix,** found by an independent tester (a model): a write that began with the partition was answered once the frontier of its half covered it, and the other half served again as soon as it heard the first.
+  The check now applies to the reply too, and counts only reporting nodes (`SiteMoveTest.acknowledgesNoWriteThatOnlyTheFrontierOfOneHalfCovers`).
 
 | rejected on paper | why |
 | --- | --- |

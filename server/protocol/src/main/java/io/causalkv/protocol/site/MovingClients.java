@@ -2,8 +2,10 @@ package io.causalkv.protocol.site;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.protocol.node.LocalNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules of a node whose load balancer may move clients without a token between sites. They carry no past, so the frontier
@@ -29,6 +31,10 @@ final class MovingClients {
     private final SiteFrontier frontier;
     private final StrandedDotExchange strandedDots;
     private long endMicros = Long.MIN_VALUE;
+
+    /** The reporting nodes for which {@link #mayHaveOtherHalf} was computed, or null. */
+    private @Nullable NodeSet checkedNodeIds;
+
     private boolean mayHaveOtherHalf;
 
     MovingClients(LocalNode node, SiteFrontier frontier) {
@@ -39,7 +45,6 @@ final class MovingClients {
 
     void recordHealthCheck() {
         endMicros = node.getMonotonicMicros() + DURATION_MICROS;
-        mayHaveOtherHalf = frontier.mayHaveOtherHalf();
     }
 
     StrandedDotExchange getStrandedDots() {
@@ -48,10 +53,17 @@ final class MovingClients {
 
     void handleTick() {
         strandedDots.handleTick();
-        mayHaveOtherHalf = isActive() && frontier.mayHaveOtherHalf();
+        checkedNodeIds = null;
     }
 
+    /** A frontier can leave sites out between two ticks. */
+    @SuppressWarnings("ReferenceEquality")
     boolean mayHaveOtherHalf() {
+        NodeSet reportingIds = frontier.tracker().getReportingNodes();
+        if (reportingIds != checkedNodeIds) {
+            checkedNodeIds = reportingIds;
+            mayHaveOtherHalf = frontier.mayHaveOtherHalf();
+        }
         return mayHaveOtherHalf;
     }
 
@@ -70,7 +82,7 @@ final class MovingClients {
     boolean mayStartCommand() {
         return !isActive()
                 || (node.clock().isEstablished()
-                        && !mayHaveOtherHalf
+                        && !mayHaveOtherHalf()
                         && frontier.getLimits().getTimestamp()
                                 >= node.clock().getTimeMicros() - MAX_FRONTIER_AGE_MICROS);
     }
@@ -80,7 +92,8 @@ final class MovingClients {
         if (!isActive()) {
             return true;
         }
-        boolean mayAnswer = true;
+        // The command may have started before the partition, and the frontier of one half proves nothing to the other.
+        boolean mayAnswer = !mayHaveOtherHalf();
         for (int index = 0; index < result.getDotCount(); index++) {
             Dot dot = result.getDot(index);
             mayAnswer &= !frontier.isPending(dot)

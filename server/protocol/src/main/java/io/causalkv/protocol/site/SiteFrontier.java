@@ -52,13 +52,13 @@ record SiteFrontier(LocalNode node, FrontierTracker tracker, ContextCompactor co
      */
     boolean mayHaveOtherHalf() {
         ClusterMap map = node.getMap();
-        NodeSet runningIds = tracker.getRunningNodes();
+        NodeSet reportingIds = tracker.getReportingNodes();
         var silentSiteIds = new BitSet();
         silentSiteIds.set(0, map.getSites().size());
         map.getNodes().stream()
-                .filter(other -> runningIds.contains(other.id()))
+                .filter(other -> reportingIds.contains(other.id()))
                 .forEach(other -> silentSiteIds.clear(other.siteId()));
-        if (silentSiteIds.cardinality() <= TOLERATED_GROUP_COUNT || !tracker.isConnected()) {
+        if (silentSiteIds.cardinality() <= TOLERATED_GROUP_COUNT) {
             return false;
         }
         var quorum = GroupQuorum.createForCluster(map);

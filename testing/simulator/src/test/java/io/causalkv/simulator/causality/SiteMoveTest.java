@@ -131,6 +131,17 @@ class SiteMoveTest {
         assertThat(getVersion(2, MESSAGE)).isEmpty();
     }
 
+    @Test
+    void acknowledgesNoWriteThatOnlyTheFrontierOfOneHalfCovers() {
+        assertThat(putValue(0, MESSAGE)).isPresent();
+        for (int nodeId : List.of(0, 1, 5)) {
+            cluster.cutLinks(30 * SECOND, nodeId, 2, 3, 4);
+        }
+        cluster.runFor(SECOND / 4);
+
+        assertThat(putValue(0, MESSAGE)).isEmpty();
+    }
+
     /** A known issue: journal/bugs/move_drops_stranded_dependency.md. Among four groups, either half must serve. */
     @Test
     void isExpectedToFailToKeepItsWriteInTheOtherHalfOfFourGroups() {
