@@ -3,7 +3,7 @@
 **The problem:** [at the full size](time-at-full-size.md#the-bottlenecks-in-order), gap checks took 21% of a survivor's loop in the heal, and the codec of contexts 12 to 14% in the outage.
 Four survivors served almost nothing for a whole outage, for an unknown reason.
 
-**The decision:** no read scans a collection whose size depends on the fault. Each such collection has an index, which is built on demand, once for each change. No answer, message or format changes.
+**The decision:** no read scans a collection whose size depends on the fault. Each such collection has an index, which is built on demand, once for each change. That changes no answer, message or format.
 
 ## Each change alone
 
@@ -54,7 +54,8 @@ Their microbenchmarks have contexts with about eight caps, and are otherwise as 
 | a union in which neither context contains the other | one merge of both lists of caps, instead of all pairs | 4,838 → 397 ns | 6,580 → 1,424 ns |
 | adopting a change list of 20,000 dots | sorting a partition only when it is read | 3.7 → 1.0 ms | |
 
-The last row removes a cost that `ListedDots` had added, which was 3.9% of the survivors' loops in the worst seconds of one heal. Without an index it took 0.9 ms.
+The last row removes a cost that `ListedDots` had added, which was 3.9% of the survivors' loops in the worst seconds of one heal. Without an index it took 0.9 ms. **That cost was a regression that fed itself:** a survivor that had left the frontier spent 19 to 62% of its loop there, and in one run 15 of 44 followed each other out of it.
+Each further list also indexed all earlier dots again, and a slow node gets several copies of a list. Now each list is a layer of its own, and a copy adds only the dots that are new.
 
 Four more changes have only the share that they address. `StalledWrites` no longer tests a write again once the frontier covers its dependencies (1.5 to 4.2%). A transfer's chunk builds its sender's table only if a range could be marked as rolled back (1.8% on returning nodes).
 A handoff lists its candidates without a stream (1.0%). A node set at the end of a frame is read as one word (0.7%; within the noise of its microbenchmark).
@@ -80,6 +81,24 @@ The processes had too few cores, and different amounts in the two runs, so their
 **What remains:** the digest of a sort key depends on the position, so a read of a hot item *with* a sort key still visits each of its missing writes. So does any read for the listed writes that the replica has without their decision.
 
 **Wrong guesses:** repeated catch-ups, each of which walks the source's row cache; and unmet requirements, which each append scans. The simulator had no transfer after the first seconds of the outage, and no unmet requirement in any sample.
+
+## Statuses of a saturated node
+
+In a heal at the full size, iterations took 25 to 65 ms, and nodes changed routes up to 10,000 times. A status followed every third tick *that ran*, and a tick waits for its commit. So a saturated node could be silent for more than the 333 ms after which its peers search for a relay.
+Now the first tick that starts 160 ms after a status sends the next one, and does the other periodic work too. That replaces the rule for six skipped ticks. Unlike the other changes, **this one changes the timing.**
+
+In the simulator, with one node's commits delayed for 6 s (`LateTickTest`):
+
+| commit | statuses to a peer: before, after | that peer's probes: before, after |
+| --- | --- | --- |
+| 45 ms | 22, 32 | 0, 0 |
+| 75 ms | 13, 30 | 0, 0 |
+| 90 ms | 11, 32 | 18, 0 |
+| 110 ms | 9, 26 | 19, 0 |
+| 130 ms | 12, 22 | 19, 12 |
+| 160 ms | 17, 19 | 19, 18 |
+
+A saturated node thus does up to three times the periodic work that it did, though never more often than a healthy one. The change does not help a connection whose handshake times out, of which one heal had 2,700.
 
 ## Not adopted
 
