@@ -1,5 +1,7 @@
 # The main job on cold data
 
+[Runs with a machine for each node](twelve-machines.md) have since tested what this page attributes to the shared disk.
+
 ## Problem
 
 The main job had run only on 233 MiB a node. `main-job-cold.yaml` gives each node 100 times its storage memory. Its first run stored 0.82 bytes per byte,

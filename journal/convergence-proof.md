@@ -71,7 +71,7 @@ The remaining slow second includes the sample, which was not measured apart.
 
 Replicas are read directly. Under load, they agree on a key if each has the newest version that any has from before a
 cutoff, or a newer one. The cutoff is one second before the comparison, and never before the heal. `bench` polls the
-nodes' watermarks, then a sample of 10,000 stored keys, and when both agree compares digests by key range. The keys of ranges that
+nodes' watermarks, then lookups of 10,000 random keys, and when both agree compares digests by key range. The keys of ranges that
 differ are compared one by one, and if one differs, the polling resumes. A replica that still lacks rows counts as different.
 
 | run | what the digests cover | cost at a node |

@@ -56,7 +56,7 @@ compressible values in workloads. The batched reads of a purge were not timed.
 ## Details: Large stores
 
 Three nodes with one shard and rows of 920 bytes of JSON, on an overloaded host. Each figure is from one run. Sizes are those of keys and values.
-[Performance](../docs/performance.md#cold-data) has the main job on cold data, and [backups](../docs/performance.md#backups).
+[Performance](../docs/performance.md#convergence-and-cold-data) has the main job on cold data, and [backups](../docs/performance.md#backups).
 
 | | 0.28 GB, 16 MiB of memory | 2.8 GB, 96 MiB | grows with |
 | --- | --- | --- | --- |
