@@ -98,6 +98,8 @@ In the simulator, with one node's commits delayed for 6 s (`LateTickTest`):
 | 130 ms | 12, 22 | 19, 12 |
 | 160 ms | 17, 19 | 19, 18 |
 
+Of 440 `SLOW_NODES` seeds (40,000 and every seventh after it), 25 failed before and 20 of those after, none with a wrong answer or a loss. Of the 20, 17 are avoidable failures of transactions.
+
 A saturated node thus does up to three times the periodic work that it did, though never more often than a healthy one. The change does not help a connection whose handshake times out, of which one heal had 2,700.
 
 ## Not adopted
