@@ -9,5 +9,4 @@
   now loses to the writes from during the pause by that read, and no longer by its version. It is refused if [unreachable replicas may have such a write](abandoned_write_beats_write_of_failed_origin.md).
 - **Test:** `ImportDuringPauseTest`, `ClientPresenceTest.datesAWriteAtItsArrivalWhileItCanBeAcknowledged`, `boundsTheBackdatingOfACommandFromABacklog`.
 
-`ImportDuringPauseTest` once read the imported value at another site, on a host at load 75, and 40 repeats did not. Its reader has no dependency on the write, which stays hidden while its origin has a cap.
-That cause is by reading: the run did not show whether the value came later. The test now waits for the written values, which a lost write would never give.
+`ImportDuringPauseTest` later failed twice under load, and led to [a second cause](pause_backdates_redis_write.md).

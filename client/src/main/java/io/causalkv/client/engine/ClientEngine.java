@@ -87,7 +87,12 @@ public final class ClientEngine {
 
     /** Returns the estimate of cluster time in microseconds, or 0 if no node has reported it. */
     public long getClusterTimeMicros() {
-        return dispatcher.view.getClusterTime(dispatcher.host.getMonotonicMicros());
+        return toClusterMicros(dispatcher.host.getMonotonicMicros());
+    }
+
+    /** As {@link #getClusterTimeMicros}, at the host's time {@code monotonicMicros}. */
+    public long toClusterMicros(long monotonicMicros) {
+        return dispatcher.view.getClusterTime(monotonicMicros);
     }
 
     /** As {@link #getClusterTimeMicros}, but an upper bound. A time to live counts from it. */

@@ -211,6 +211,9 @@ final class RequestDispatcher {
 
     /** Returns 0 while a new cluster has logged no position, because a restart could then go back behind its time. */
     private long getTimeForClients() {
+        // The client takes this for a time after its request. A cached reading can precede a request of the node's own
+        // engine by a whole pause, and that engine would then backdate its writes.
+        node.host().clock().refreshMonotonicClock();
         boolean isLogged = node.state().getFrontier().getTimestamp() > 0
                 || !node.state().getReplicas().stream().allMatch(Replica::isCollecting);
         return isLogged ? node.clock().getTimeMicros() : 0;

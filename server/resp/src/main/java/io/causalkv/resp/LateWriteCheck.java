@@ -84,7 +84,7 @@ final class LateWriteCheck {
         boolean isRepeated = callTime != null && callTime.isRepeated();
         long maxBaseTimestamp = callTime != null && isRepeated ? callTime.timeMicros() - 1 : Long.MAX_VALUE;
         long maxRevision = callTime == null
-                ? presence.computeMaxRevision(execution.getEngine().getClusterTimeMicros())
+                ? presence.computeMaxRevision()
                 : Math.max(callTime.timeMicros(), execution.getInitialTimestamp());
         // The conditions also cover the reserved rows of a field's hash, so only a read can show the version of the key
         // itself.

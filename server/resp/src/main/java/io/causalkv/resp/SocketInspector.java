@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.net.SocketStream;
 import io.netty.channel.Channel;
@@ -14,10 +15,12 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Queries the kernel about the socket of {@code channel}. Without epoll, an open socket counts as established and empty. */
-record SocketInspector(RequestScheduler scheduler, Channel channel) implements ClientPresence.Host {
+record SocketInspector(RequestScheduler scheduler, Supplier<ClientEngine> engine, Channel channel)
+        implements ClientPresence.Host {
     private static final long SIOCINQ = 0x541B;
     private static final long SIOCOUTQ = 0x5411;
 
@@ -32,6 +35,11 @@ record SocketInspector(RequestScheduler scheduler, Channel channel) implements C
     @Override
     public long readTimeNanos() {
         return scheduler.refreshTime();
+    }
+
+    @Override
+    public long toClusterMicros(long timeNanos) {
+        return engine.get().toClusterMicros(scheduler.toSystemNanos(timeNanos) / 1000);
     }
 
     @Override

@@ -59,9 +59,8 @@ final class TransactionSender {
             sendAttempt(transaction);
             return;
         }
-        long nowMicros = execution.getEngine().getClusterTimeMicros();
-        long contactMicros = presence.computeContactMicros(nowMicros);
-        if (nowMicros == 0) {
+        long contactMicros = presence.computeContactMicros();
+        if (contactMicros == 0) {
             // The engine learns the time from its first request.
             execution
                     .getEngine()

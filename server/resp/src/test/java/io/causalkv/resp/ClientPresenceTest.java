@@ -19,6 +19,7 @@ class ClientPresenceTest {
     private static final int TCP_CLOSE = 7;
 
     private long nowMillis;
+    private long pauseBeforeClockReadMillis;
     private long currentPollMillis;
     private long previousPollMillis;
     private long handshakeMillis;
@@ -32,7 +33,13 @@ class ClientPresenceTest {
     private final ClientPresence.Host host = new ClientPresence.Host() {
         @Override
         public long readTimeNanos() {
+            nowMillis += pauseBeforeClockReadMillis;
             return nowMillis * NANOS_PER_MILLI;
+        }
+
+        @Override
+        public long toClusterMicros(long timeNanos) {
+            return timeNanos / 1000;
         }
 
         @Override
@@ -426,6 +433,17 @@ class ClientPresenceTest {
         assertThat(presence.hasExpired()).isEqualTo(expectedExpired);
     }
 
+    /** A lower version would lose to an import that began before the write. */
+    @Test
+    void datesAWriteAtTheContactTimeDespiteAPauseBeforeEachClockRead() {
+        long contactMicros = nowMillis * 1000;
+
+        pauseBeforeClockReadMillis = 2000;
+
+        assertThat(presence.computeVersionMicros()).isEqualTo(contactMicros);
+        assertThat(presence.computeContactMicros()).isEqualTo(contactMicros);
+    }
+
     @Test
     void remembersOwnWritesUntilTheContactTimePassesThem() {
         startBacklog();
@@ -496,7 +514,7 @@ class ClientPresenceTest {
 
     private long readContactMillis() {
         presence.checkConnected();
-        return presence.computeContactMicros(nowMillis * 1000) / 1000;
+        return presence.computeContactMicros() / 1000;
     }
 
     private long startBacklog() {

@@ -1,7 +1,6 @@
 package io.causalkv.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.causalkv.backup.hold.ClusterHolds;
 import io.causalkv.client.transport.NodeConnection;
@@ -11,7 +10,6 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +30,8 @@ class ImportDuringPauseTest {
             TestClusters.runUntilSuccess(port, "SET first 1");
             ClusterMap map = cluster.getMap();
             var connector = TestImports.createConnector(map);
+            String setToken;
+            String deleteToken;
             try (var holds = new ClusterHolds(map, connector, "");
                     NodeConnection origin = connector.apply(map.getNode(
                             TestClusters.listNodes(cluster, "a").getFirst().id()));
@@ -47,13 +47,8 @@ class ImportDuringPauseTest {
                     deleter.shutdownOutput();
                 }
                 cluster.healAll();
-                // A command may be refused, as after a pause that the machine has extended to over 5 s.
-                if (!writer.readReply().endsWith("[+OK]]")) {
-                    TestClusters.runUntilSuccess(port, "SET string acknowledged");
-                }
-                if (!deleter.readReply().endsWith("[:0]]")) {
-                    TestClusters.runUntilSuccess(port, "DEL hash");
-                }
+                setToken = completeWrite(writer, "+OK", port, "SET string acknowledged");
+                deleteToken = completeWrite(deleter, ":0", port, "DEL hash");
 
                 long timestamp = holds.findTimestampBefore(importStartNanos);
                 holds.createHold("items", timestamp, timestamp, 1);
@@ -62,14 +57,25 @@ class ImportDuringPauseTest {
                 holds.waitUntilWritesAreVisible();
             }
 
-            // The imported items are visible, and would stay so if they had won. The writes stay hidden while c has a
-            // cap.
+            // Site c may still lag, and then serve older values. While it has a cap, only a token makes its writes
+            // visible.
             int readerPort = TestClusters.getPort(cluster, "a");
-            await().atMost(Duration.ofSeconds(30))
-                    .untilAsserted(() -> assertThat(List.of(
-                                    TestClusters.runUntilSuccess(readerPort, "GET string"),
-                                    TestClusters.runUntilSuccess(readerPort, "HKEYS hash")))
-                            .containsExactly("acknowledged", "[]"));
+            assertThat(List.of(
+                            TestClusters.runUntilSuccess(readerPort, "SESSION IMPORT " + setToken, "GET string"),
+                            TestClusters.runUntilSuccess(readerPort, "SESSION IMPORT " + deleteToken, "HKEYS hash")))
+                    .containsExactly("acknowledged", "[]");
         }
+    }
+
+    /**
+     * Returns the token of the write that {@code client} has sent. Repeats {@code command} if it was refused, as after a pause that
+     * the machine has extended to over 5 s.
+     */
+    private static String completeWrite(RawClient client, String expectedReply, int port, String command)
+            throws Exception {
+        String reply = client.readReply();
+        return reply.endsWith("[" + expectedReply + "]]")
+                ? reply.substring(1, reply.indexOf(','))
+                : TestClusters.runUntilSuccess(port, command, "SESSION EXPORT");
     }
 }
