@@ -18,7 +18,7 @@ The command skips the latter (`ExpiredHashes`). For all others, the origin deriv
 | expired header, sent only by an import in parts or a restore | a live field from before the start | nothing |
 | | none | `clearedThrough` at the import's last version, which masks the fields of other parts |
 | timer | an earlier timer | nothing, so that the sweep of masked fields stays due |
-| field | an expiry after the start, and no field | first a header without the expiry, at the import's lowest version |
+| field | an expiry after the start, and no field | first a header without the expiry, at the import's lowest version. After a removal since the start, that version [marks the hash as emptied](bugs/import_ends_expiry_of_hash_emptied_after_start.md) |
 
 A derived header has the checksum of its own value in its version, so two attempts that derive different values converge.
 
@@ -47,6 +47,7 @@ An expiry ends when its hash is empty, so the file's expiry applies only if the 
 | 3 | `HeaderWriter` | waits until all nodes show the header, and then until they show the puts that have missed it. It sends the header again, with a higher version (`HeaderVersions`) |
 | 4 | the origin | confirms it by the same rule, or withdraws it and refuses |
 | any | the origin | refuses a witness, and the header beside one, if a transaction has ended the expiry of the "empty" hash since the start (`EmptiedHashVersions`) |
+| any | the origin | searches fields [without the frontier's caps](bugs/import_expires_put_of_crashed_replicas.md), so it refuses while unreachable replicas may have writes |
 
 | option | result, on paper |
 | --- | --- |

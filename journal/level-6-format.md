@@ -17,8 +17,8 @@ Each is written or sent only at level 6. An absent field means what it meant at 
 | a condition on the time | the condition type 8 and a time (8) (`Condition.TimeBefore`) | a script's commit fails if an expiry that it has set has passed |
 | a step for an empty hash | the step type 12 (`Step.RemoveExpiryIfEmpty`) | ends the expiry of a hash without fields, whatever the number of its rows |
 | results of a sweep | the step type 13 (`Step.BeginSweep`), and the version id `Long.MIN_VALUE + 1` | an import does not take them for later writes |
-| header of an emptied hash | the version id `Long.MIN_VALUE + 3` | an import does not take it for a `PERSIST` |
-| confirmation of an imported header | the header again, with the hold's highest timestamp, or in a restore a reserved id | [puts that have missed it](imported-hashes.md#emptied-hashes) are checked |
+| header of an emptied hash | the version id `Long.MIN_VALUE + 3`, in a result or at an import's lowest timestamp | an import does not take it for a `PERSIST` |
+| confirmation of an imported header | the header again, with one of the hold's 4,096 highest timestamps, or in a restore a reserved id | [puts that have missed it](imported-hashes.md#emptied-hashes) are checked |
 | retained receipts | the reserved sort keys `ffff9d41c7e20804` and 16 bytes of the SHA-256 of the receipt's sort key. A first-field scan returns a receipt's magic number | a receipt outlasts its hash |
 | a cached field will expire | the flag 4 of `Value`, which clients of 0.4.0 ignore | the Java client confirms such a value |
 | deadline of a write | the flag 2 of `Write`, and 8 bytes | the time from which a time to live counts |

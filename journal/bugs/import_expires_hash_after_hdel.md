@@ -13,8 +13,6 @@
 
 ## What remains
 
-These are reasoned, and have no test.
-
-- A repository restore ingests its rows into the stores, and has no check. A directory restore has that of an import.
-- The confirmation misses the writes of another live half, as an `EXPIRE` does.
-- A provisional expiry that passes before its confirmation is not withdrawn, because expired fields would return.
+- A repository restore ingests its rows into the stores, and has no check. A directory restore has that of an import. This is reasoned, and has no test.
+- A provisional expiry that passes before its confirmation is not withdrawn, because expired fields would return. An interrupted command, or two unreachable replicas, delay the confirmation
+  (`ImportedHashTest.isExpectedToFailToWithdrawExpiryThatPassesBeforeItsConfirmation`).

@@ -15,6 +15,11 @@ public final class EmptiedHashVersions {
         return version.isResult() && version.id() == EMPTIED_ID;
     }
 
+    /** Returns the version with which an import ends the expiry of a hash that may have been emptied after its start. */
+    public static Version createImportedVersion(long timestamp) {
+        return new Version(timestamp, EMPTIED_ID);
+    }
+
     /** Returns the marked version that follows {@code result}. */
     static Version markResult(Version result) {
         return new Version(result.timestamp() + 1, EMPTIED_ID, result.revision());

@@ -7,6 +7,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
+import io.causalkv.protocol.model.HeaderVersions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -29,7 +30,7 @@ final class JsonLinesFile implements Closeable {
     /** The timestamps of a file's versions are below its base timestamp plus this. */
     static final long TIMESTAMP_COUNT = 1 << 14;
 
-    private static final long MAX_FILE_BYTES = TIMESTAMP_COUNT << Integer.SIZE;
+    private static final long MAX_FILE_BYTES = HeaderVersions.LINE_TIMESTAMP_COUNT << Integer.SIZE;
     private static final int BLOCK_BYTES = 128 << 10;
 
     /** Above the longest valid line, in which each byte of the largest value is a six-character escape. */

@@ -47,11 +47,13 @@ public final class ImportedHashes {
     private final LocalNode node;
     private final BiConsumer<Request, Consumer<Reply>> readService;
     private final LiveFieldFinder finder;
+    private final FieldRemovalFinder removalFinder;
 
     public ImportedHashes(LocalNode node, BiConsumer<Request, Consumer<Reply>> readService) {
         this.node = node;
         this.readService = readService;
         finder = new LiveFieldFinder(readService);
+        removalFinder = new FieldRemovalFinder(node);
     }
 
     /**
@@ -149,26 +151,55 @@ public final class ImportedHashes {
                     key,
                     Context.EMPTY,
                     onField,
-                    _ -> findField(field -> isCoveredByExpiry(field, mask), onField, () -> endExpiry(mask, onField)));
+                    _ -> findField(field -> isCoveredByExpiry(field, mask), onField, () -> writeFirstField(mask)));
+        }
+
+        /** V4 may have refused the transaction that marks a hash which is emptied after the import's start, so the origin marks it. */
+        private void writeFirstField(PartitionMask mask) {
+            removalFinder.findRemoval(
+                    request,
+                    hold.maxTimestamp(),
+                    () -> readRow(key, stored -> markHashAsEmptied(stored, mask)),
+                    () -> endExpiry(
+                            mask,
+                            new Version(hold.minTimestamp(), Long.MIN_VALUE),
+                            () -> appender.accept(request, onReply)),
+                    onReply);
+        }
+
+        /** A superseded field leaves the expiry. The file's header may replace that unconfirmed, so a put must still need a transaction. */
+        private void markHashAsEmptied(@Nullable WriteItem stored, PartitionMask mask) {
+            if (isFieldSuperseded(stored, mask)) {
+                appender.accept(request, onReply);
+            } else {
+                endExpiry(
+                        mask,
+                        EmptiedHashVersions.createImportedVersion(hold.minTimestamp()),
+                        () -> writeFieldOfEmptiedHash(stored, mask));
+            }
+        }
+
+        private boolean isFieldSuperseded(@Nullable WriteItem stored, PartitionMask mask) {
+            return mask.masksField(request.version())
+                    || (stored != null && stored.version().isNewerThan(request.version()));
         }
 
         /** A field that survives is a witness, and is stored so that a user can set the hash's expiry. */
         private void writeFieldOfEmptiedHash(@Nullable WriteItem stored, PartitionMask mask) {
-            if (mask.masksField(request.version())
-                    || (stored != null && stored.version().isNewerThan(request.version()))) {
+            if (isFieldSuperseded(stored, mask)) {
                 appender.accept(request, onReply);
             } else {
                 appendWrite(request, () -> refuseExpiry(EMPTIED_REASON));
             }
         }
 
-        /** The version is the import's lowest, so that the file's header replaces it. */
-        private void endExpiry(PartitionMask mask, Runnable onEnded) {
+        /** {@code version} is below those of the file's lines, so that the file's header can replace it. */
+        private void endExpiry(PartitionMask mask, Version version, Runnable onEnded) {
             var write = new Request.Write(
                     request.id(),
                     headerKey,
                     PartitionHeader.encodeHeader(mask.clearedThrough(), Versioned.NO_EXPIRY),
-                    new Version(hold.minTimestamp(), Long.MIN_VALUE),
+                    version,
                     request.context());
             appendWrite(write, onEnded);
         }
@@ -284,9 +315,14 @@ public final class ImportedHashes {
         }
 
         private boolean wasEmptiedDuringImport() {
-            return header != null
-                    && EmptiedHashVersions.isEmptiedResult(header.version())
-                    && header.version().getWriteTime() > hold.maxTimestamp();
+            if (header == null) {
+                return false;
+            }
+            Version version = header.version();
+            return EmptiedHashVersions.isEmptiedResult(version)
+                    ? version.getWriteTime() > hold.maxTimestamp()
+                    : hold.includesVersion(version)
+                            && version.equals(EmptiedHashVersions.createImportedVersion(version.timestamp()));
         }
 
         private boolean hasProvisionalExpiry() {
@@ -375,18 +411,22 @@ public final class ImportedHashes {
                     });
         }
 
-        /** Searches the stored fields, including the masked ones. Sweeps keep those until the import ends. */
+        /**
+         * Searches the stored fields, including the masked ones. Sweeps keep those until the import ends. The context has no caps, so the scan
+         * is refused while an unreachable replica may have an acknowledged write, and shows the writes that a cap hides.
+         */
         private void findField(Predicate<Reply.Item> filter, Runnable onFound, Runnable onNotFound) {
             findField(LOWEST_FIELD, filter, onFound, onNotFound);
         }
 
         private void findField(
                 byte[] firstSortKey, Predicate<Reply.Item> filter, Runnable onFound, Runnable onNotFound) {
+            Context frontier = node.state().getFrontier();
             var scan = new Request.Scan(
                     request.id(),
                     new KeyRange(key.withSortKey(firstSortKey), null),
                     PAGE_LIMIT,
-                    node.state().getFrontier(),
+                    Context.of(frontier.getEpoch(), frontier.getTimestamp()).uniteWith(frontier),
                     true,
                     false,
                     Request.Scan.SINGLE_PAGE,

@@ -40,11 +40,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An imported hash acts as an HSET and an EXPIREAT at the import's start. */
 final class ImportedHashTest {
     private static final long LONG_TIME_TO_LIVE_MICROS = 1000 * SECOND;
-    private static final long TIMESTAMP_COUNT = 4;
+    private static final long TIMESTAMP_COUNT = 1 << 14;
 
     private HashCluster hash = new HashCluster(TransactionCluster.SHORT_AGE_CONFIG);
     private PurgeHold hold = PurgeHold.createActive("unused", "", 1, 1, 1);
-    private int lineCount;
+    private long nextOrdinal;
 
     @Test
     void revivesNoExpiredFieldAndKeepsItsSweepDue() {
@@ -253,6 +253,124 @@ final class ImportedHashTest {
     }
 
     @Test
+    void refusesExpiryWhileCrashedReplicasMayHaveEmptiedHash() {
+        startFourReplicas();
+        startImport();
+        importField("imported");
+        hash.cluster.runFor(SECOND);
+        replaceFieldAndCrashHolders();
+        hash.cluster.runFor(5 * SECOND);
+        Request.Write header = createHeader(getTime() + LONG_TIME_TO_LIVE_MICROS);
+
+        assertRefusal(hash.cluster.sendRequest(2, header), ErrorCode.REPLICA_BEHIND);
+        assertRefusal(hash.cluster.sendRequest(2, createConfirmation(header)), ErrorCode.REPLICA_BEHIND);
+
+        hash.cluster.runFor(15 * SECOND);
+        assertConflict(header);
+    }
+
+    /** A known issue. With a fix, the field "later" remains. */
+    @Test
+    void isExpectedToFailToWithdrawExpiryThatPassesBeforeItsConfirmation() {
+        startFourReplicas();
+        startImport();
+        importField("imported");
+        hash.cluster.runFor(SECOND);
+        replaceFieldAndCrashHolders();
+        Request.Write header = createHeader(getTime() + 8 * SECOND);
+        // The frontier has no cap yet.
+        hash.cluster.sendWrite(2, header);
+        hash.cluster.runFor(5 * SECOND);
+        assertRefusal(hash.cluster.sendRequest(2, createConfirmation(header)), ErrorCode.REPLICA_BEHIND);
+
+        hash.cluster.runFor(15 * SECOND);
+        hash.cluster.sendWrite(2, createConfirmation(header));
+
+        assertThat(hash.getField(2, Context.EMPTY, "later", Request.ReadMode.LATEST)
+                        .value())
+                .isNull();
+    }
+
+    @Test
+    void setsExpiryWhileOneReplicaIsDown() {
+        startFourReplicas();
+        startImport();
+        importField("imported");
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 60 * SECOND, 3);
+        hash.cluster.runFor(5 * SECOND);
+        long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
+
+        importExpiry(expiry);
+
+        hash.cluster.runFor(SECOND);
+        Reply.Page page = hash.scanPage(2, Context.EMPTY, HashCluster.ALL_ITEMS, 10, Request.ScanMode.FIRST_FIELD);
+        assertThat(page.items().getLast().expiry()).isEqualTo(expiry);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lastHeaderWinsInFileOfOverFourGibibytes(boolean arrivesFirst) {
+        startImport();
+        importField("imported");
+        long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
+        Request.Write first = createHeader(expiry / 2 + getTime() / 2);
+        nextOrdinal = 1L << Integer.SIZE;
+        Request.Write last = createHeader(expiry);
+
+        for (Request.Write header : arrivesFirst ? List.of(last, first) : List.of(first, last)) {
+            hash.cluster.runFor(SECOND);
+            hash.cluster.sendWrite(2, header);
+            hash.cluster.sendWrite(2, createConfirmation(header));
+        }
+
+        assertHash(expiry, "imported");
+    }
+
+    /** V4 refuses the transaction that ends the expiry. After 3 s, the tombstone has left the unsettled table. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void refusesFieldOfExpiringHashThatWasEmptiedSoonAfterStart(int delaySeconds) {
+        hash = new HashCluster(ProtocolConfig.DEFAULT);
+        long expiry = getTime() + LONG_TIME_TO_LIVE_MICROS;
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "stored"), expiry);
+        startImport();
+        hash.deleteField(2, context, "stored");
+        hash.cluster.runFor(delaySeconds * SECOND);
+        Request.Write field = createItem(toField("imported"), new byte[1], Versioned.NO_EXPIRY);
+
+        assertRefusal(hash.cluster.sendRequest(2, field), ErrorCode.WRITE_CONFLICT);
+
+        assertConflict(field);
+        assertHash(Versioned.NO_EXPIRY, "imported");
+        hash.cluster.runFor(70 * SECOND);
+        hash.setExpiry(Context.EMPTY, expiry);
+        hash.cluster.runFor(SECOND);
+        hash.cluster.sendWrite(2, field);
+        assertHash(expiry, "imported");
+    }
+
+    /** Otherwise a put succeeds without a transaction, while the header's origin still sees the stored expiry. */
+    @Test
+    void supersededFieldLeavesExpiryOfEmptiedHash() {
+        hash = new HashCluster(ProtocolConfig.DEFAULT);
+        Context context = hash.setExpiry(hash.putFields(1, Context.EMPTY, "imported"), getTime() + 100 * SECOND);
+        startImport();
+        context = hash.deleteField(1, context, "imported");
+        hash.cluster.runFor(SECOND);
+        hash.cluster.setDropFilter((_, receiverId, _) -> receiverId == 2);
+
+        importField("imported");
+        Reply putReply = hash.cluster.sendRequest(1, hash.createWrite(context, List.of("later"), List.of()));
+        var headerReply = hash.cluster.startRequest(2, createHeader(getTime() + LONG_TIME_TO_LIVE_MICROS));
+        hash.cluster.runFor(10 * MILLISECOND);
+        hash.cluster.setDropFilter((_, _, _) -> false);
+
+        assertThat(hash.cluster.awaitReply(headerReply)).isInstanceOf(Reply.Done.class);
+        assertHash(Versioned.NO_EXPIRY);
+        assertRefusal(putReply, ErrorCode.VERSION_EXPIRED);
+    }
+
+    @Test
     void keepsConfirmedExpiryOfHashWhoseFieldsAreRewritten() {
         startImport();
         hash.putFields(1, hash.deleteField(1, Context.EMPTY, "deleted"), "later");
@@ -365,13 +483,21 @@ final class ImportedHashTest {
         hash.cluster.runFor(2 * SECOND);
     }
 
+    private void replaceFieldAndCrashHolders() {
+        hash.cluster.setDropFilter(
+                (senderId, receiverId, _) -> (senderId == 0 || senderId == 3) && receiverId != 0 && receiverId != 3);
+        hash.putFields(0, hash.deleteField(0, Context.EMPTY, "imported"), "later");
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 10 * SECOND, 0, 3);
+        hash.cluster.setDropFilter((_, _, _) -> false);
+    }
+
     private void emptyHash(long expiry) {
         hash.setExpiry(hash.putFields(1, Context.EMPTY, "old"), expiry);
         hash.cluster.runTransaction(0, Transaction.of(new Step.Delete(toField("old"))));
     }
 
     private void startImport() {
-        hash.cluster.runFor(10 * MILLISECOND);
+        hash.cluster.runFor(TIMESTAMP_COUNT + 10 * MILLISECOND);
         startImport(getTime());
     }
 
@@ -427,7 +553,7 @@ final class ImportedHashTest {
                 0,
                 key,
                 value,
-                ImportedVersions.createVersion(hold.minTimestamp(), lineCount++, key, value, expiry),
+                ImportedVersions.createVersion(hold.minTimestamp(), nextOrdinal++, key, value, expiry),
                 Context.EMPTY,
                 false,
                 expiry);
