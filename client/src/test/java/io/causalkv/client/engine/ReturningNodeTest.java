@@ -24,7 +24,9 @@ class ReturningNodeTest extends EngineFixture {
         offerOperations(this::startWrite, 2, 2000);
         int refusedAttemptCount = cluster.listRequests(Request.Write.class).size();
         cluster.nodes.get(0).interceptor = request -> null;
-        cluster.runFor(700_000);
+        cluster.runFor(200_000);
+        assertThat(successCount).as("the writes of the first burst").isBetween(1, 1000);
+        cluster.runFor(1_200_000);
 
         assertThat(refusedAttemptCount).isLessThan(4000);
         assertThat(failures).isEmpty();

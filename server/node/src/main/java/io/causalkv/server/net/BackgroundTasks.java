@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  */
 final class BackgroundTasks {
     /** The minimum share, which bounds the time until the replicas agree. */
-    static final int MIN_SHARE_DIVISOR = 8;
+    static final int MIN_SHARE_DIVISOR = 16;
 
     /** No task starts after this part of an iteration, so that a request that arrives meanwhile waits little. */
     static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
