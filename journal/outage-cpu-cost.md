@@ -1,6 +1,6 @@
 # The CPU time that an outage and a heal add
 
-**The problem:** [at the full size](time-at-full-size.md#the-bottlenecks-in-order), gap checks took 21% of a survivor's loop in the heal, and the codec of contexts 12 to 14% in the outage.
+**The problem:** [at the full size](time-at-full-size.md#earlier-runs), gap checks took 21% of a survivor's loop in the heal, and the codec of contexts 12 to 14% in the outage.
 Four survivors served almost nothing for a whole outage, for an unknown reason.
 
 **The decision:** no read scans a collection whose size depends on the fault. Each such collection has an index, which is built on demand, once for each change. That changes no answer, message or format.
