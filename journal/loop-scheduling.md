@@ -56,7 +56,7 @@ None of these had a violation. The new code had avoidable refusals only in the r
 
 **Costs.** Convergence takes 7 to 9 s instead of 6.5 to 7. Without branch profiles the loops take 3 to 6% more CPU time, and the full size gained nothing from that in one run; commit d4e1f388 has the other options.
 Operations per CPU second are unchanged at 500,000 ops/s, and were not measured at 48,000. A paced write can lose a second of its timeout.
-Under a closed loop that saturates three nodes of one core each, an independent tester (a model) found the replicas [still different after 47 and 56 s](bugs/convergence_under_saturation.md).
+Under a closed loop that saturates three nodes of one core each, an independent tester (a model) found the replicas [still different after 47 and 57 s](bugs/convergence_under_saturation.md).
 
 ## The limit
 
@@ -82,6 +82,7 @@ That gained nothing with one node a site on 32 cores, so `bench` is unchanged.
 | --- | --- |
 | a request budget of up to 20 ms | At the full size, iterations outlasted a tick, and nodes changed routes 1,000 times a second. Those runs also had a slow sort, so the cause is not isolated |
 | one probing write for each shard, at any load | Writes beside a disk of 0.9 to 1.3 s timed out (`LaggardTest`) |
+| a status from any tick that starts 100 ms after the last one | It passed `LateTickTest`, but changed the timing of healthy nodes, and three scripted simulator tests failed. Only a commit that outlasts two ticks now has that effect |
 | compilers at nice 19 | 87, 36 and 86%: no gain |
 | separate CPUs for the generator | With eight, it chose too few threads. With the nodes on 22 CPUs, 75% |
 
