@@ -49,13 +49,16 @@ Five of the runs with the client's changes, and those of the row above them, had
 
 | alternating with e2abbf06, on an idle host | worst second, % | e2abbf06 |
 | --- | --- | --- |
+| 400,000 ops/s, 87ddb0fc | 94, 93, 94 | 77, 77, 62 |
 | 500,000 ops/s, before the last three rows | 86, 82, 87 | 59, 59, 58 |
 | 500,000 ops/s, 87ddb0fc | 92; then 39 and 51 with 25 and 16% steal | 57, 62; then 19 with 34% steal |
 
 None of these had a violation. The new code had avoidable refusals only in the runs with steal, 86,591 and 8; e2abbf06 had 14,720 in one run without steal, and 1.2 million with it.
 
-**Costs.** Convergence takes 7 to 9 s instead of 6.5 to 7. Without branch profiles the loops take 3 to 6% more CPU time, and the full size gained nothing from that in one run; commit d4e1f388 has the other options.
-Operations per CPU second are unchanged at 500,000 ops/s, and were not measured at 48,000. A paced write can lose a second of its timeout.
+At 400,000 ops/s the worst second is the third, which precedes the release of the waiting writes. Those are 2 of its 6 missing points; the rest is not traced at that rate.
+
+**Costs.** At 500,000 ops/s convergence takes 7 to 9 s instead of 6.5 to 7. Without branch profiles the loops take 3 to 6% more CPU time, and the full size gained nothing from that in one run; commit d4e1f388 has the other options.
+Operations per CPU second are within the old range at 400,000 and 500,000 ops/s, and were not measured at 48,000. A paced write can lose a second of its timeout.
 Under a closed loop that saturates three nodes of one core each, an independent tester (a model) found the replicas [still different after 47 and 57 s](bugs/convergence_under_saturation.md).
 
 ## The limit
