@@ -114,8 +114,8 @@ final class TransactCommand extends SessionCommand {
             throw new IllegalArgumentException(
                     "PARTITION " + partitionText + " has a sort key; give it with an option");
         }
-        if (keepsExpiry && timeToLiveSeconds != null && expiringKeys.isEmpty()) {
-            throw new IllegalArgumentException("beside --keep-ttl, --ttl applies only to --set-expiry");
+        if (timeToLiveSeconds != null && expiringKeys.isEmpty() && (keepsExpiry || puts.isEmpty())) {
+            throw new IllegalArgumentException("--ttl applies only to --set-expiry, and to --put without --keep-ttl");
         }
         var conditions = new ArrayList<Condition>();
         absentKeys.forEach(sort -> conditions.add(new Condition.Absent(parseKey(sort))));

@@ -229,6 +229,14 @@ class SessionCommandsTest {
     }
 
     @Test
+    void refusesATimeToLiveThatAppliesToNoStep() {
+        runJson(2, "transact", "orders/limiter", "--add=hits=1", "--ttl=60");
+
+        JsonNode counter = runJson(0, "transact", "orders/limiter", "--add=hits=1", "--set-expiry=hits", "--ttl=60");
+        assertThat(counter.at("/items/0/value").asString()).isEqualTo("1");
+    }
+
+    @Test
     void setsKeepsAndRemovesAnExpiryInATransaction() {
         runJson(0, "put", "carts/expiring/item", "1");
         JsonNode expiry = runJson(0, "transact", "carts/expiring", "--set-expiry=item", "--ttl=600", "--get=item")
