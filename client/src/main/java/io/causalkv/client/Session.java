@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * A sequence of causally ordered operations, usually those of one user. A session sees its own writes, never sees a key
  * go back to an older version, and sees everything that was written causally before what it reads. This holds at every
  * site and through crashes, outages and partitions: a read that could break it fails instead. The exceptions, under
- * "Limits of the promises" in docs/guarantees.md, need lost data at two replicas, or an old machine image.
+ * "Fault model" in docs/guarantees.md, need lost data at two replicas, or an old image, clone or memory snapshot of a
+ * machine.
  *
  * <p>An operation is ordered after those that completed before it started. A session is thread-safe, but operations
  * that overlap in time are not ordered with each other.
