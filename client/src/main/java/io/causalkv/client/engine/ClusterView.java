@@ -23,6 +23,9 @@ final class ClusterView {
     /** Cluster time gains at most a microsecond on a client's monotonic clock in this many: its slew, and their drift. */
     private static final long MICROS_PER_DRIFT_MICROSECOND = 1000;
 
+    /** How far an estimate of cluster time may precede a call. It is half of the clock error that an import allows for. */
+    private static final long MAX_BACKDATING_MICROS = 500_000;
+
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private final Map<Integer, Long> changeMicrosByNode = new HashMap<>();
@@ -66,6 +69,14 @@ final class ClusterView {
         return timeKnown
                 ? nowMicros + maxTimeOffsetMicros + (nowMicros - timeSampleMicros) / MICROS_PER_DRIFT_MICROSECOND
                 : 0;
+    }
+
+    /**
+     * Returns whether the estimate is proven to be at most {@link #MAX_BACKDATING_MICROS} below the cluster time of {@code ageMicros}
+     * ago. After a delayed first sample, that takes a better sample, or an age of about the delay.
+     */
+    boolean isTimeAccurate(long ageMicros) {
+        return maxTimeOffsetMicros - timeOffsetMicros <= MAX_BACKDATING_MICROS + ageMicros;
     }
 
     boolean isLive(int nodeId) {

@@ -52,7 +52,8 @@ final class HealthCheck implements PolledTask {
         Binding binding = selector.getCurrent();
         String siteName = binding.getSite().name();
         boolean ready = binding.getHealth() == Binding.Health.AVAILABLE
-                && dispatcher.view.getAgeMicros(nowMicros) <= nowMicros - startMicros;
+                && dispatcher.view.getAgeMicros(nowMicros) <= nowMicros - startMicros
+                && dispatcher.view.isTimeAccurate(nowMicros - startMicros);
         Failure cause = binding.findMonitorFailure();
         List<Node> nodes = dispatcher.getMap().getNodes();
         return new ClientHealth(

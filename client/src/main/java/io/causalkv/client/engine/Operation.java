@@ -115,6 +115,11 @@ abstract class Operation {
         return false;
     }
 
+    /** Returns whether the engine knows cluster time well enough for the next attempt. */
+    boolean hasSufficientTimeEstimate(long nowMicros) {
+        return !isWrite() || dispatcher.view.getClusterTime(nowMicros) != 0;
+    }
+
     /** Returns the name of the feature for which the operation needs feature level 5, or null. */
     @Nullable
     String findLevel5Feature() {

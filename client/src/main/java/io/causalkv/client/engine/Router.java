@@ -53,9 +53,10 @@ final class Router {
         if (link == null) {
             QueuePolicy.leaveQueue(operation);
             finishPass(operation, target, route, nowMicros);
-        } else if (operation.isWrite() && dispatcher.view.getClusterTime(nowMicros) == 0) {
+        } else if (!operation.hasSufficientTimeEstimate(nowMicros)) {
             link.refreshState(nowMicros);
-            operation.lastFailure = new Failure(ErrorCode.RECOVERING, "no node has reported the cluster's time");
+            operation.lastFailure = new Failure(
+                    ErrorCode.RECOVERING, "no node has reported the cluster's time within 500 ms of a request");
             operation.setTimer(nowMicros + 1);
         } else if (!operation.isIdempotent() && link.mayHaveFailedUnnoticed(nowMicros)) {
             // An attempt without a reply could not be repeated, so the node must answer a ping first.

@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +120,16 @@ final class WriteOperation extends Operation {
     @Override
     boolean isWrite() {
         return true;
+    }
+
+    /** A mapper dates the write at a time of its own, which need not advance while the write waits. */
+    @Override
+    boolean hasSufficientTimeEstimate(long nowMicros) {
+        LongUnaryOperator mapper = session.getVersionTimeMapper();
+        return super.hasSufficientTimeEstimate(nowMicros)
+                && (isImport
+                        || mapper instanceof FixedWriteTime
+                        || dispatcher.view.isTimeAccurate(mapper == null ? getAgeMicros(nowMicros) : 0));
     }
 
     @Override

@@ -117,9 +117,9 @@ final class CallTime {
         return isCountTrusted;
     }
 
-    /** Returns whether the client may have given up the call, and run a transaction since. */
-    boolean mayBeAbandoned(long nowMicros) {
-        return nowMicros - timeMicros > MIN_ABANDONMENT_MICROS;
+    /** Returns whether the client may have given up the call, and run a transaction since. It needs an upper bound on cluster time. */
+    boolean mayBeAbandoned(long maxNowMicros) {
+        return maxNowMicros - timeMicros > MIN_ABANDONMENT_MICROS;
     }
 
     /** Returns the time of the command at {@code index} in the call. */
