@@ -29,6 +29,8 @@ final class QueuePolicy {
         }
         if (!link.isAvailable() && !operation.hasAttemptInFlight()) {
             // The pass must not depend on a node that may stay saturated and unavailable for seconds.
+            // The next pass is the last resort, as if this node had refused.
+            operation.lastResort |= operation.replicaBehind;
             operation.triedMask &= operation.lastingRefusalMask;
         }
         long minMicros = 2 * Operation.RECHECK_MICROS;

@@ -102,6 +102,29 @@ class ReturningNodeTest extends EngineFixture {
         assertThat(limit.getLimit()).isEqualTo(1064);
     }
 
+    @Test
+    void readsFromALaggingReplicaBesideASaturatedNodeThatIsStarting() {
+        restartEngine(CONFIG.withSite("s3"));
+        FakeCluster.FakeNode starting = cluster.nodes.get(2);
+        starting.available = false;
+        cluster.refuseRequests(2, ErrorCode.RECOVERING);
+        starting.extraDelayMicros = 400_000;
+        for (int nodeId = 0; nodeId < 2; nodeId++) {
+            cluster.nodes.get(nodeId).interceptor = request -> request instanceof Request.Get get && !get.lastResort()
+                    ? new Reply.Failure(request.id(), ErrorCode.REPLICA_BEHIND, "lagging")
+                    : null;
+        }
+        runGet().getResult();
+
+        offerOperations(this::startRead, 1, 8000);
+        Outcome<?> lastRead = runGet();
+        cluster.runFor(6_000_000);
+
+        assertThat(lastRead.latencyMicros).as("three round trips and one recheck").isLessThan(1_000_000);
+        assertThat(failures).isEmpty();
+        assertThat(successCount).isEqualTo(8000);
+    }
+
     private void startSecondReplica() {
         cluster.nodes.get(0).interceptor = request -> request instanceof Request.Write
                 ? new Reply.Failure(request.id(), ErrorCode.NOT_ENOUGH_REPLICAS, "no follower", true, false)
