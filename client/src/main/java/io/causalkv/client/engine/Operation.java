@@ -170,6 +170,11 @@ abstract class Operation {
         return true;
     }
 
+    /** Returns whether a node that {@link NodeLink#mayHaveFailedUnnoticed may have failed} must answer a ping before an attempt. */
+    boolean needsConfirmedLink() {
+        return false;
+    }
+
     /** Returns the member of {@code target} to try first, or {@link #NO_NODE}. */
     int selectPreferredNode(Shard target) {
         return preferredNodeId;

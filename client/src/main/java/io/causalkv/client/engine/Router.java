@@ -58,8 +58,7 @@ final class Router {
             operation.lastFailure = new Failure(
                     ErrorCode.RECOVERING, "no node has reported the cluster's time within 500 ms of a request");
             operation.setTimer(nowMicros + 1);
-        } else if (!operation.isIdempotent() && link.mayHaveFailedUnnoticed(nowMicros)) {
-            // An attempt without a reply could not be repeated, so the node must answer a ping first.
+        } else if (operation.needsConfirmedLink() && link.mayHaveFailedUnnoticed(nowMicros)) {
             link.refreshState(nowMicros);
             operation.setTimer(nowMicros + 1);
         } else if (!link.isAvailable() && operation.isAwaitingResponsiveNode()) {

@@ -85,6 +85,12 @@ final class TransactionOperation extends Operation {
         return transaction.receipt() != null || transaction.isReadOnly();
     }
 
+    /** An attempt without a reply is repeated only after the connection's timeout, if at all. */
+    @Override
+    boolean needsConfirmedLink() {
+        return true;
+    }
+
     /** Returns the likely leader: the first active member that is live, the home's before others. Any other member would forward to it. */
     @Override
     int selectPreferredNode(Shard target) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Expiration;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.transaction.Receipt;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
@@ -13,6 +14,8 @@ import io.causalkv.core.wire.Request;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions whose leader, node 0, stops or fails. */
 class TransactionFailoverTest extends EngineFixture {
@@ -58,6 +61,34 @@ class TransactionFailoverTest extends EngineFixture {
         runTransaction(WITH_RECEIPT).getResult();
 
         assertThat(cluster.listReceivers(Request.Transact.class)).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void avoidsALeaderThatHasFailedWhileTheClientWasIdle(boolean isReadOnly) {
+        restartEngine(CONFIG.withSite("s3"));
+        runTransaction(WITH_RECEIPT).getResult();
+        cluster.runFor(40_000_000);
+        cluster.nodes.get(0).mode = FakeCluster.Mode.SILENT;
+        cluster.liveNodes = NodeSet.of(1, 2, 3);
+        cluster.runFor(3_000_000);
+
+        Outcome<TransactionOutcome> outcome =
+                runTransaction(isReadOnly ? Transaction.of(new Step.Read(KEY, false)) : WITH_RECEIPT);
+
+        assertThat(outcome.getResult()).isEqualTo(APPLIED);
+        assertThat(outcome.latencyMicros).isLessThan(1_000_000);
+    }
+
+    @Test
+    void sendsTheCallsOfAnActiveClientWithoutAPrecedingPing() {
+        restartEngine(CONFIG.withSite("s3"));
+        runTransaction(WITH_RECEIPT).getResult();
+
+        for (int count = 0; count < 10; count++) {
+            cluster.runFor(1_100_000);
+            assertThat(runTransaction(WITH_RECEIPT).latencyMicros).as("one round trip").isLessThan(125_000);
+        }
     }
 
     private Outcome<TransactionOutcome> runTransaction(Transaction transaction) {

@@ -26,7 +26,7 @@ final class SessionRun {
 
     private static final int MAX_TOKEN_COUNT = 256;
 
-    /** It exceeds the time limit of a {@link FieldCounter}. */
+    /** How long SESSION PREPARE reads for its counts. It then replies without them, so that the write has time left. */
     private static final long DRY_RUN_TIMEOUT_MILLIS = 2000;
 
     /** The commands outside any session that neither read nor change the state of the connection. */
