@@ -120,7 +120,9 @@ class ReturningNodeTest extends EngineFixture {
         Outcome<?> lastRead = runGet();
         cluster.runFor(6_000_000);
 
-        assertThat(lastRead.latencyMicros).as("three round trips and one recheck").isLessThan(1_000_000);
+        assertThat(lastRead.latencyMicros)
+                .as("three round trips and one recheck")
+                .isLessThan(1_000_000);
         assertThat(failures).isEmpty();
         assertThat(successCount).isEqualTo(8000);
     }

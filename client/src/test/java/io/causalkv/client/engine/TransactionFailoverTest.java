@@ -87,7 +87,9 @@ class TransactionFailoverTest extends EngineFixture {
 
         for (int count = 0; count < 10; count++) {
             cluster.runFor(1_100_000);
-            assertThat(runTransaction(WITH_RECEIPT).latencyMicros).as("one round trip").isLessThan(125_000);
+            assertThat(runTransaction(WITH_RECEIPT).latencyMicros)
+                    .as("one round trip")
+                    .isLessThan(125_000);
         }
     }
 
