@@ -69,7 +69,7 @@ final class CookieRequest extends HttpServletRequestWrapper {
 
         @Override
         public void onError(AsyncEvent event) {
-            session.prepareErrorResponse();
+            session.updateCookies(true);
         }
 
         @Override
@@ -103,7 +103,7 @@ final class CookieRequest extends HttpServletRequestWrapper {
             try {
                 target.onError(wrapEvent(event));
             } finally {
-                session.prepareErrorResponse();
+                session.updateCookies(true);
             }
         }
 

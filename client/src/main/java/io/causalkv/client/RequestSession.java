@@ -110,14 +110,6 @@ final class RequestSession {
         deferredOutput.clear();
     }
 
-    /** Updates the cookies before the container handles an exception, for which it may clear the headers. */
-    synchronized void prepareErrorResponse() {
-        updateCookies(true);
-        if (session != null && response != null && !response.isCommitted() && !isUpdatePending) {
-            responseCookies.storeCookies(response, headers);
-        }
-    }
-
     private boolean trySetCookies(Session current, HttpServletResponse target, boolean mayBeAbsent) throws IOException {
         SessionState state = current.copyState();
         if (exportedState == null

@@ -58,7 +58,7 @@ public final class SessionFilter implements Filter {
             chain.doFilter(new CookieRequest(httpRequest, wrapped, getState(request)), wrapped);
         } catch (Throwable e) {
             try {
-                getState(request).prepareErrorResponse();
+                getState(request).updateCookies(true);
             } catch (RuntimeException suppressed) {
                 e.addSuppressed(suppressed);
             }

@@ -67,6 +67,11 @@ class SessionFilterTest {
         writeKey(SessionFilter.getSession(request));
     };
 
+    private static final Filter THROWING_FILTER = (request, response, chain) -> {
+        chain.doFilter(request, response);
+        throw new IllegalStateException("the outer filter has failed");
+    };
+
     private static TestCluster cluster;
     private static CausalKvClient client;
     private static Tomcat tomcat;
@@ -118,6 +123,8 @@ class SessionFilterTest {
                         Servlets.filter("late-write", Filter.class, new ImmediateInstanceFactory<>(LATE_WRITE_FILTER))
                                 .setAsyncSupported(true))
                 .addFilterUrlMapping("late-write", "/timeout/*", DispatcherType.REQUEST)
+                .addFilter(Servlets.filter("throwing", Filter.class, new ImmediateInstanceFactory<>(THROWING_FILTER)))
+                .addFilterUrlMapping("throwing", "/outer_exception/*", DispatcherType.REQUEST)
                 .addFilter(Servlets.filter("session", Filter.class, new ImmediateInstanceFactory<>(sessionFilter))
                         .setAsyncSupported(true));
         for (DispatcherType type : DispatcherType.values()) {
@@ -140,6 +147,9 @@ class SessionFilterTest {
                     FilterRegistration.Dynamic outer = servletContext.addFilter("late-write", LATE_WRITE_FILTER);
                     outer.setAsyncSupported(true);
                     outer.addMappingForUrlPatterns(EnumSet.of(DispatcherType.REQUEST), true, "/timeout/*");
+                    servletContext
+                            .addFilter("throwing", THROWING_FILTER)
+                            .addMappingForUrlPatterns(EnumSet.of(DispatcherType.REQUEST), true, "/outer_exception/*");
                     FilterRegistration.Dynamic filter = servletContext.addFilter("session", sessionFilter);
                     filter.setAsyncSupported(true);
                     filter.addMappingForUrlPatterns(EnumSet.allOf(DispatcherType.class), true, "/*");
@@ -178,7 +188,7 @@ class SessionFilterTest {
         List<String> headers = response.headers().allValues("Set-Cookie");
         assertThat(response.statusCode()).isEqualTo(expectedStatus);
         boolean isResetByUndertow = contextPath.startsWith("/undertow")
-                && List.of("exception", "dispatch_exception").contains(ending);
+                && List.of("exception", "dispatch_exception", "outer_exception").contains(ending);
         assertThat(headers.contains("theme=dark")).isEqualTo(!ending.equals("reset") && !isResetByUndertow);
         if (ending.equals("include_overflow")) {
             assertThat(response.body()).isEqualTo("<html>" + "x".repeat(100_000) + "</html>");
@@ -190,13 +200,12 @@ class SessionFilterTest {
         }
         String token = ending.equals("many_writes") ? LAST_SESSION.get().exportToken() : LAST_TOKEN.get();
         assertThat(headers)
-                .filteredOn(header -> header.startsWith("ckv.") && !(isResetByUndertow && header.contains("Max-Age=0")))
+                .filteredOn(header -> header.startsWith("ckv."))
                 .singleElement()
                 .asString()
-                .contains("=" + token + ";", "Max-Age=2592000", "HttpOnly")
+                .contains("=" + token + ";", "Max-Age=2592000", "HttpOnly", "SameSite=Lax")
                 .containsIgnoringCase("; Secure")
-                .containsPattern("; [Pp]ath=/;")
-                .matches(header -> isResetByUndertow || header.contains("SameSite=Lax"));
+                .containsPattern("; [Pp]ath=/;");
     }
 
     /** On a slow machine, the wait for replication can end first. */
@@ -292,7 +301,8 @@ class SessionFilterTest {
             writeKey(session);
             switch (query) {
                 case "empty" -> response.setStatus(204);
-                case "body", "oversized_cookie" -> response.getWriter().print("saved");
+                case "body", "oversized_cookie", "outer_exception" ->
+                    response.getWriter().print("saved");
                 case "write_after_status" -> {
                     response.setStatus(200);
                     response.getWriter().print("header");
