@@ -43,9 +43,9 @@ An expiry ends when its hash is empty, so the file's expiry applies only if the 
 | step | who | what |
 | --- | --- | --- |
 | 1 | `HeaderWriter` | writes a slice's fields, and then its headers |
-| 2 | the origin | writes a provisional header beside a witness, or into an empty hash, whose next put ends it. It replaces an older pending expiry for good, since a put into the emptied hash would have ended that one |
+| 2 | the origin | writes a provisional header, whose expiry [cannot pass](bugs/import_expires_hash_after_hdel.md#an-expiry-that-passed-before-its-confirmation), beside a witness, or into an empty hash, whose next put ends it. It replaces an older pending expiry for good, since a put into the emptied hash would have ended that one |
 | 3 | `HeaderWriter` | waits until all nodes show the header, and then until they show the puts that have missed it. It sends the header again, with a higher version (`HeaderVersions`) |
-| 4 | the origin | confirms it by the same rule, or withdraws it and refuses |
+| 4 | the origin | confirms it by the same rule, with the real expiry, or withdraws it and refuses |
 | any | the origin | refuses a witness, and the header beside one, if a transaction has ended the expiry of the "empty" hash since the start (`EmptiedHashVersions`) |
 | any | the origin | searches fields [without the frontier's caps](bugs/import_expires_put_of_crashed_replicas.md), so it refuses while unreachable replicas may have writes |
 

@@ -11,8 +11,24 @@
   40,000 such hashes took 41.5 s in place of 26.8 s (one run each, three nodes on a busy host).
 - **On node processes:** sessions emptied about 1,900 hashes during an import. Before, 357 new fields had the expiry; afterwards none, and the import listed 773 hashes (one run each).
 
-## What remains
+## An expiry that passed before its confirmation
 
-- A repository restore ingests its rows into the stores, and has no check. A directory restore has that of an import. This is reasoned, and has no test.
-- A provisional expiry that passes before its confirmation is not withdrawn, because expired fields would return. An interrupted command, or two unreachable replicas, delay the confirmation
-  (`ImportedHashTest.isExpectedToFailToWithdrawExpiryThatPassesBeforeItsConfirmation`).
+- **Effect:** An interrupted command, or two unreachable replicas, delayed the confirmation. The provisional expiry passed, deleted the new field, and could not be withdrawn, because expired fields would return.
+- **Fix:** The provisional header has an expiry that never passes, and that clients see as none (`PartitionHeader.UNCONFIRMED_EXPIRY`). It only makes a put into the empty hash run its transaction. The confirmation brings the real expiry.
+  The command asks for that by a flag (`ProvisionalHeaders`), because that of 0.4.0 never confirms. That one keeps the bug.
+- **Tests:** `ImportedHashTest.withdrawsExpiryWhoseTimePassesBeforeItsConfirmation`, `appliesExpiryOnlyAtItsConfirmation` and the two `confirmationLosesTo…`; `ImportInputTest.storesNoExpiryThatCanPassBeforeItsConfirmation`; `ClearedHashesTest.omitsUnconfirmedExpiry`.
+- **Cost:** An imported hash expires late until its confirmation. After a cancellation, the hashes that were unconfirmed stay permanent, like those whose header was never sent.
+
+## Repository restores
+
+- **Found by:** a reader of the code (a model), and then shown in the simulator. It needs no `HDEL` if the backup has the expiry of a hash that a transaction had emptied.
+- **Cause:** The nodes ingest the rows into their stores, so no origin checks a header. A put cannot end an expiry that has not arrived.
+- **Fix:** While the restore is unfinished, origins and leaders refuse values with a sort key in its keyspaces (`RestoredHashes`). Before the first file, the command checks that no node accepted one before it had the hold (`TaskSpec.CheckNoFields`).
+- **Tests:** `RestoredHashTest`, and `RestoreCancellationTest.stopsAtItsCancellationAndAtAFieldThatPrecedesItsHold`.
+- **Cost:** Those puts are refused, also if the backup has no expiry. A restore waits once more for the frontier.
+
+| rejected on paper | why |
+| --- | --- |
+| refuse only after an `HDEL`, or without a visible field | The backup's hash may be empty, and a visible field may be deleted in a file that has yet to arrive |
+| the put makes the hash permanent, or the restored expiry spares it | Fields that had to expire would stay for ever |
+| provisional headers, as in an import | Every file would have to be rewritten, and its headers merged with those of all increments |

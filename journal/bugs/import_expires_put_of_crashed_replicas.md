@@ -7,4 +7,4 @@
 - **Fix:** It searches at the frontier's timestamp without caps. The ordinary read precondition then refuses until those replicas return, or a fence has passed a single one.
 - **Tests:** `ImportedHashTest.refusesExpiryWhileCrashedReplicasMayHaveEmptiedHash` and `setsExpiryWhileOneReplicaIsDown`. The tester's script on node processes no longer reproduces it (one run).
 - **Cost:** A hash's expiry waits while two of its replicas are unreachable, even if they failed before the import began.
-- **Remains:** a header that is written before the caps appear, and [passes before its confirmation](import_expires_hash_after_hdel.md#what-remains).
+- **Fixed later:** a header that was written before the caps appeared, and [passed before its confirmation](import_expires_hash_after_hdel.md#an-expiry-that-passed-before-its-confirmation).

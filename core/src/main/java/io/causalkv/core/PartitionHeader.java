@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 public record PartitionHeader(long clearedThrough, long expiry, long writeTime) {
     public static final PartitionHeader NONE = new PartitionHeader(0, Versioned.NO_EXPIRY, 0);
 
+    /**
+     * The expiry of an imported header until its confirmation. It never passes, and readers see no expiry. Like any other, it makes the put
+     * into an empty hash end it by a transaction, whose result the confirmation cannot replace.
+     */
+    public static final long UNCONFIRMED_EXPIRY = Versioned.NO_EXPIRY - 1;
+
     // None is valid UTF-8, and all sort after every text.
     private static final byte[] HEADER_SORT_KEY = HexFormat.of().parseHex("ffff9d41c7e20801");
     private static final byte[] TIMER_SORT_KEY = HexFormat.of().parseHex("ffff9d41c7e20802");

@@ -58,6 +58,11 @@ public record PartitionMask(
         return pendingExpiry != Versioned.NO_EXPIRY;
     }
 
+    /** Returns the pending expiry as clients and exports see it. */
+    public long getReportedExpiry() {
+        return pendingExpiry == PartitionHeader.UNCONFIRMED_EXPIRY ? Versioned.NO_EXPIRY : pendingExpiry;
+    }
+
     public boolean hasPassedExpiry() {
         return passedExpiry != Versioned.NO_EXPIRY;
     }

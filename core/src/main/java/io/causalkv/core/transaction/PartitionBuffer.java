@@ -119,7 +119,7 @@ final class PartitionBuffer {
     /** Returns the expiry of the root item if that is present, and otherwise that of the fields. */
     long getPartitionExpiry() {
         WriteItem root = findItem(rootKey);
-        return root == null ? getMask().pendingExpiry() : root.expiry();
+        return root == null ? getMask().getReportedExpiry() : root.expiry();
     }
 
     /** As in Redis, a partition without fields has no expiry that a new field could inherit. */
@@ -158,7 +158,9 @@ final class PartitionBuffer {
 
     /** Writes the header of fields that have no expiry, because an import may still bring an older one. */
     void confirmPermanentFields() {
-        if (PartitionHeader.fitsPartition(rootKey) && !getMask().hasPendingExpiry() && hasLiveField()) {
+        if (PartitionHeader.fitsPartition(rootKey)
+                && getMask().getReportedExpiry() == Versioned.NO_EXPIRY
+                && hasLiveField()) {
             writePermanentHeader();
         }
     }

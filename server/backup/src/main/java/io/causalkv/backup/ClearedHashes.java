@@ -63,11 +63,12 @@ final class ClearedHashes {
         }
         if (PartitionHeader.isHeaderKey(key)) {
             PartitionMask applied = known != null ? known : PartitionMask.computeMask(item, null, cutPosition);
-            byte[] value = PartitionHeader.encodeHeader(0, applied.pendingExpiry());
+            byte[] value = PartitionHeader.encodeHeader(0, applied.getReportedExpiry());
             return value == null ? null : new Item(key, item.version(), value, item.expiry());
         }
         if (known != null && PartitionHeader.isTimerKey(key)) {
-            return known.hasPendingExpiry() ? new Item(key, item.version(), item.value(), known.pendingExpiry()) : null;
+            long expiry = known.getReportedExpiry();
+            return expiry == Versioned.NO_EXPIRY ? null : new Item(key, item.version(), item.value(), expiry);
         }
         return item;
     }
@@ -94,7 +95,7 @@ final class ClearedHashes {
             mask = PartitionMask.computeMask(item, null, cutPosition);
         } else if (PartitionHeader.isTimerKey(key)) {
             // A timer stays due until its sweep, also beside a new expiry.
-            changesExpiry = item.expiry() != mask.pendingExpiry();
+            changesExpiry = item.expiry() != mask.getReportedExpiry();
         } else if (PartitionHeader.isTombstoneKey(key)) {
             mask = PartitionMask.computeMask(header, item, cutPosition);
             changesExpiry = header != null

@@ -48,6 +48,19 @@ public final class RepositoryRestorer {
         void run(int nodeId) throws IOException;
     }
 
+    private record RetryPolicy(ClusterTasks cluster, RestoreHolds holds, PurgeHold hold) {
+        /** Throws if {@code failure} is final. */
+        void waitForRetry(RetryDeadline deadline, IOException failure) throws IOException {
+            deadline.recordFailure(System.nanoTime());
+            holds.checkNotCancelled(hold);
+            if (failure instanceof StoreRefusedException || deadline.hasPassed(System.nanoTime())) {
+                throw failure;
+            }
+            Futures.sleep(RETRY_DELAY);
+            cluster.refreshMap();
+        }
+    }
+
     private final LoadTarget target;
     private final BackupSummary backup;
     private final Set<String> keyspaces;
@@ -88,8 +101,12 @@ public final class RepositoryRestorer {
                         FeatureLevels.hasLevel6(target.map()) ? keyspaces : Set.of());
             });
             if (!hold.isFinished()) {
+                var policy = new RetryPolicy(cluster, restoreHolds, hold);
                 try {
-                    ingestOnAllNodes(cluster, hold.name());
+                    checkNoFields(cluster, holds, hold, restoreHolds.isNew(hold), policy);
+                    ingestOnAllNodes(cluster, hold.name(), policy);
+                } catch (RestoreCancelledException e) {
+                    throw e;
                 } catch (IOException e) {
                     throw new IOException(e.getMessage() + ". The restore is unfinished; continue it with --resume", e);
                 }
@@ -176,7 +193,34 @@ public final class RepositoryRestorer {
                 target.map(), nodeId -> cluster.runTask(nodeId, new TaskSpec.CheckEmpty(source, keyspaces), _ -> {}));
     }
 
-    private void ingestOnAllNodes(ClusterTasks cluster, String holdName) throws IOException {
+    /** The nodes refuse fields only since they know {@code hold}, and a restored expiry could delete one from after {@link #checkEmpty}. */
+    private void checkNoFields(
+            ClusterTasks cluster, ClusterHolds holds, PurgeHold hold, boolean isNew, RetryPolicy policy)
+            throws IOException {
+        if (!FeatureLevels.hasLevel6(target.map())) {
+            return;
+        }
+        var spec = new TaskSpec.CheckNoFields(hold.name(), backup.cutPosition());
+        var deadline = new RetryDeadline(getRetryTimeout());
+        while (true) {
+            try {
+                holds.waitUntilWritesAreVisible();
+                runOnAllNodes(cluster.getMap(), nodeId -> cluster.runTask(nodeId, spec, _ -> {}));
+                return;
+            } catch (InterruptedException _) {
+                throw Futures.createInterruption();
+            } catch (IllegalArgumentException e) {
+                if (isNew) {
+                    holds.cancelHold(hold);
+                }
+                throw e;
+            } catch (IOException e) {
+                policy.waitForRetry(deadline, e);
+            }
+        }
+    }
+
+    private void ingestOnAllNodes(ClusterTasks cluster, String holdName, RetryPolicy policy) throws IOException {
         var hasChanged = new AtomicBoolean(true);
         while (hasChanged.getAndSet(false)) {
             ClusterMap map = cluster.getMap();
@@ -187,7 +231,7 @@ public final class RepositoryRestorer {
                     .sum();
             runOnAllNodes(map, nodeId -> {
                 NodeRestore node = nodesById.computeIfAbsent(nodeId, _ -> new NodeRestore(cluster, holdName, nodeId));
-                if (!node.confirmOrRestore(map, segmentsByNodeId.getOrDefault(nodeId, List.of()))) {
+                if (!node.confirmOrRestore(map, segmentsByNodeId.getOrDefault(nodeId, List.of()), policy)) {
                     hasChanged.set(true);
                 }
             });
@@ -248,18 +292,13 @@ public final class RepositoryRestorer {
         }
 
         /** Returns true if the node has had all its rows since an earlier call. Otherwise it sends them. */
-        boolean confirmOrRestore(ClusterMap map, List<UsedSegment> segments) throws IOException {
+        boolean confirmOrRestore(ClusterMap map, List<UsedSegment> segments, RetryPolicy policy) throws IOException {
             deadline.recordProgress();
             while (cluster.getMap().getEpoch() == map.getEpoch()) {
                 try {
                     return tryRestore(map, segments);
                 } catch (IOException e) {
-                    deadline.recordFailure(System.nanoTime());
-                    if (e instanceof StoreRefusedException || deadline.hasPassed(System.nanoTime())) {
-                        throw e;
-                    }
-                    Futures.sleep(RETRY_DELAY);
-                    cluster.refreshMap();
+                    policy.waitForRetry(deadline, e);
                 }
             }
             return false;

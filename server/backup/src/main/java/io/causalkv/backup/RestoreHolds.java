@@ -5,11 +5,13 @@ import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.server.admin.LostShards;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /** Finds or creates the {@link PurgeHold} by which a cluster records which backup it restores. */
 final class RestoreHolds {
     private static final String HOLD_PREFIX = "backup.";
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     interface HoldFactory {
         /** Checks that the target is empty, and returns a hold that is not published yet. */
@@ -21,6 +23,7 @@ final class RestoreHolds {
     private final String namePrefix;
     private final String newName;
     private final boolean isPartial;
+    private long nextPollNanos = System.nanoTime();
 
     /** A restore of some keyspaces, which {@code isPartial}, may follow other restores that have finished. */
     RestoreHolds(LoadTarget target, ClusterHolds holds, String restoreId, boolean isPartial) {
@@ -45,6 +48,23 @@ final class RestoreHolds {
 
     boolean isNew(PurgeHold hold) {
         return hold.name().equals(newName);
+    }
+
+    /** Asks the nodes at most once in {@link #POLL_INTERVAL}, and returns if none answers. Calls may be concurrent. */
+    synchronized void checkNotCancelled(PurgeHold hold) throws RestoreCancelledException {
+        if (System.nanoTime() - nextPollNanos < 0) {
+            return;
+        }
+        PurgeHold latest;
+        try {
+            latest = holds.publishHold(hold);
+        } catch (IOException _) {
+            latest = hold;
+        }
+        if (!latest.isFinished() && (!latest.isActive() || latest.isCancelling())) {
+            throw new RestoreCancelledException(latest);
+        }
+        nextPollNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
     }
 
     private boolean isConflicting(PurgeHold hold) {

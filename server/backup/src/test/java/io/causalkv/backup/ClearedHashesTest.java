@@ -73,6 +73,16 @@ final class ClearedHashesTest {
         assertThat(exported.get(1).value()).isEqualTo(PartitionHeader.encodeHeader(0, 500));
     }
 
+    @Test
+    void omitsUnconfirmedExpiry() {
+        assertThat(exportItems(
+                        createField(1, 60),
+                        createHeader(70, 0, PartitionHeader.UNCONFIRMED_EXPIRY),
+                        new Item(TIMER_KEY, new Version(70, 0), new byte[0], 500)))
+                .extracting(Item::key)
+                .containsExactly(createField(1, 60).key());
+    }
+
     private static List<Item> exportItems(Item... items) {
         var hashes = new ClearedHashes(CUT_POSITION);
         List<Item> exported;

@@ -2,6 +2,7 @@ package io.causalkv.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.causalkv.backup.hold.ClusterHolds;
 import io.causalkv.backup.repository.BackupContents;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,38 @@ class RestoreCancellationTest {
                         assertThat(BackupFixtures.listKeys(admin)).containsExactlyInAnyOrderElementsOf(KEYS);
                     }
                 }
+            }
+        }
+    }
+
+    @Test
+    void stopsAtItsCancellationAndAtAFieldThatPrecedesItsHold() throws Exception {
+        try (Repository repository = BackupFixtures.openRepository(directory)) {
+            BackupSummary backup = writeAndBackUpKeys(repository);
+            try (LocalCluster cluster = BackupFixtures.startCluster(TOPOLOGY);
+                    CausalKvClient client = BackupFixtures.connectClient(cluster, "a");
+                    var holds = new ClusterHolds(cluster.getMap(), BackupFixtures::connectToNode, "")) {
+                var cancellation = new FutureTask<>(
+                        () -> holds.cancelHold(holds.listHolds().getFirst()));
+                Progress canceller = (_, _, _) -> cancellation.run();
+                var restorer = new RepositoryRestorer(
+                        BackupFixtures.createTarget(cluster, client, directory, canceller),
+                        repository,
+                        backup,
+                        Set.of());
+                assertThatIOException()
+                        .isThrownBy(() -> restorer.restoreBackup(false))
+                        .withMessageEndingWith("was cancelled");
+
+                // A command has found the cluster empty, and is about to publish its hold.
+                long timestamp = holds.findTimestampBefore(System.nanoTime());
+                client.openSession().putText(Key.of("carts", null, "emptied", "later"), "new");
+                holds.publishHold(PurgeHold.createIngestion(
+                        "backup." + backup.clusterId() + "." + backup.cutPosition() + ".r.0", "", timestamp));
+
+                assertThatIllegalArgumentException()
+                        .isThrownBy(() -> restorer.restoreBackup(true))
+                        .withMessageContaining("was written as the restore began");
             }
         }
     }

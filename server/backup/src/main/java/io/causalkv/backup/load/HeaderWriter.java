@@ -5,9 +5,9 @@ import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
-import io.causalkv.core.Version;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.protocol.model.HeaderVersions;
+import io.causalkv.protocol.model.ProvisionalHeaders;
 import io.causalkv.protocol.model.PurgeHold;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -27,12 +26,14 @@ public final class HeaderWriter implements ItemWriter, AutoCloseable {
     private final PurgeHold hold;
     private final ItemWriter writer;
     private final VisibilityBarrier barrier;
+    private final boolean hasLevel6;
 
     /** {@code writer} writes all but the confirmations. */
     public HeaderWriter(LoadTarget target, PurgeHold hold, ItemWriter writer) {
         this.target = target;
         this.hold = hold;
         this.writer = writer;
+        hasLevel6 = FeatureLevels.hasLevel6(target.map());
         barrier = new VisibilityBarrier(target::connectToHolds);
     }
 
@@ -57,9 +58,9 @@ public final class HeaderWriter implements ItemWriter, AutoCloseable {
 
     private CompletableFuture<Void> confirmHeaders(Attempt attempt) {
         List<Integer> indexes = attempt.listPendingHeaders().stream()
-                .filter(index -> !hasExpiredAtStart(attempt.items.get(index)))
+                .filter(index -> needsConfirmation(attempt.items.get(index)))
                 .toList();
-        if (indexes.isEmpty() || !FeatureLevels.hasLevel6(target.map())) {
+        if (indexes.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
         // After the first wait every put sees the headers. After the second, every origin sees the earlier puts.
@@ -76,25 +77,38 @@ public final class HeaderWriter implements ItemWriter, AutoCloseable {
                 });
     }
 
-    private boolean hasExpiredAtStart(VersionedValue header) {
-        return PartitionHeader.decodeHeader(header.version(), header.value()).expiry() <= hold.maxTimestamp();
+    private boolean needsConfirmation(VersionedValue header) {
+        return hasLevel6
+                && PartitionHeader.decodeHeader(header.version(), header.value())
+                                .expiry()
+                        > hold.maxTimestamp();
+    }
+
+    private VersionedValue createProvisionalHeader(VersionedValue item) {
+        PartitionHeader header = PartitionHeader.decodeHeader(item.version(), item.value());
+        return new VersionedValue(
+                item.key(),
+                new HeaderVersions(hold).createProvisional(item.version()),
+                header.hasExpiry() && needsConfirmation(item) ? ProvisionalHeaders.encodeRequest(header) : item.value(),
+                item.expiry());
+    }
+
+    private VersionedValue createConfirmation(VersionedValue item) {
+        return new VersionedValue(
+                item.key(), new HeaderVersions(hold).createConfirmed(item.version()), item.value(), item.expiry());
     }
 
     private CompletableFuture<Map<Integer, Failure>> writeProvisionalHeaders(
             List<VersionedValue> headers, boolean readsFirst) {
-        return writer.writeItems(changeVersions(headers, new HeaderVersions(hold)::createProvisional), readsFirst);
+        return writer.writeItems(
+                headers.stream().map(this::createProvisionalHeader).toList(), readsFirst);
     }
 
     private CompletableFuture<Map<Integer, Failure>> writeConfirmations(
             List<VersionedValue> headers, boolean readsFirst) {
         return target.client()
-                .importValuesAsync(changeVersions(headers, new HeaderVersions(hold)::createConfirmed), readsFirst);
-    }
-
-    private static List<VersionedValue> changeVersions(List<VersionedValue> items, UnaryOperator<Version> mapper) {
-        return items.stream()
-                .map(item -> new VersionedValue(item.key(), mapper.apply(item.version()), item.value(), item.expiry()))
-                .toList();
+                .importValuesAsync(
+                        headers.stream().map(this::createConfirmation).toList(), readsFirst);
     }
 
     private static final class Attempt {

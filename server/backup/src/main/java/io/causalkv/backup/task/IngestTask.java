@@ -8,13 +8,16 @@ import io.causalkv.backup.repository.DataFile;
 import io.causalkv.backup.repository.Repository;
 import io.causalkv.backup.repository.SegmentReader;
 import io.causalkv.core.Key;
+import io.causalkv.core.Versioned;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.backup.IngestionScope;
 import io.causalkv.protocol.backup.RestoredRowSender;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.model.Entry;
 import io.causalkv.protocol.model.HeldEntry;
+import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.Row;
+import io.causalkv.protocol.write.RestoredHashes;
 import io.causalkv.server.NodeContext;
 import io.causalkv.storage.engine.RangeFileWriter;
 import io.causalkv.storage.table.TableFormat;
@@ -33,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,13 +66,38 @@ final class IngestTask {
         try (var repository = new Repository(spec.target().address())) {
             repository.checkMainStore(spec.target().repositoryId());
         }
-        Set<String> keyspaces = spec.keyspaces();
+        visitVersions(spec.keyspaces(), (key, _) -> {
+            checkKeyIsOutside(key, spec.keyspaces());
+            return true;
+        });
+        return TaskResult.ofNumber(0);
+    }
+
+    TaskResult checkNoFields(TaskSpec.CheckNoFields spec) throws IOException {
+        PurgeHold hold = LoopCalls.callProtocol(
+                node, (protocol, done) -> done.accept(protocol.getIngestion().getActiveHold(spec.holdName())));
+        visitVersions(hold.ingestedKeyspaces(), (key, state) -> {
+            if (!hold.ingestsKeyspace(key)) {
+                return true;
+            }
+            boolean isRestored = state.version().getWriteTime() <= spec.cutPosition();
+            if (!isRestored && RestoredHashes.expiresWithHash(key, state.value())) {
+                throw new IllegalArgumentException("the keyspace is not empty: " + key
+                        + " was written as the restore began. Restore into a new cluster");
+            }
+            return !isRestored;
+        });
+        return TaskResult.ofNumber(0);
+    }
+
+    /** Visits the unsettled versions, and then the rows in the ranges of {@code keyspaces}, until {@code visitor} returns false for a row. */
+    private void visitVersions(Set<String> keyspaces, BiPredicate<Key, Versioned> visitor) throws IOException {
         LocatorSet locators = IngestionScope.findKeyspaceRanges(keyspaces);
         List<HeldEntry> entries =
                 LoopCalls.callProtocol(node, (protocol, done) -> done.accept(protocol.listUnsettled()));
         for (HeldEntry held : HeldEntry.splitBatches(entries)) {
             if (held.entry() instanceof Entry.Write write) {
-                checkKeyIsOutside(write.key(), keyspaces);
+                var _ = visitor.test(write.key(), write);
             }
         }
         VersionStore.RowCursor cursor = LoopCalls.callProtocol(
@@ -77,12 +106,10 @@ final class IngestTask {
             List<Row> page;
             do {
                 page = LoopCalls.callProtocol(node, (_, done) -> cursor.readRows(PAGE_BYTES, done));
-                page.forEach(row -> checkKeyIsOutside(row.key(), keyspaces));
-            } while (!page.isEmpty());
+            } while (!page.isEmpty() && page.stream().allMatch(row -> visitor.test(row.key(), row)));
         } finally {
             node.getEventLoop().execute(cursor::close);
         }
-        return TaskResult.ofNumber(0);
     }
 
     TaskResult ingestSegments(TaskSpec.Ingest spec, RunningTask task) throws IOException {

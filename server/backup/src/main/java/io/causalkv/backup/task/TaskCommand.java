@@ -135,6 +135,7 @@ public final class TaskCommand implements Closeable {
                 yield TaskResult.ofNumber(0);
             }
             case TaskSpec.CheckEmpty check -> ingestions.checkEmpty(check);
+            case TaskSpec.CheckNoFields check -> ingestions.checkNoFields(check);
             case TaskSpec.Ingest ingest -> ingestions.ingestSegments(ingest, task);
             case TaskSpec.Cancel cancel -> ingestions.cancelRestore(cancel);
         };

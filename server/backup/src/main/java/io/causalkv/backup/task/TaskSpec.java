@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = TaskSpec.Export.class, name = "export"),
     @JsonSubTypes.Type(value = TaskSpec.Verify.class, name = "verify"),
     @JsonSubTypes.Type(value = TaskSpec.CheckEmpty.class, name = "check_empty"),
+    @JsonSubTypes.Type(value = TaskSpec.CheckNoFields.class, name = "check_no_fields"),
     @JsonSubTypes.Type(value = TaskSpec.Ingest.class, name = "ingest"),
     @JsonSubTypes.Type(value = TaskSpec.Cancel.class, name = "cancel_restore")
 })
@@ -54,6 +55,12 @@ public sealed interface TaskSpec {
 
     /** Fails if the node cannot read the repository, or has a version of a key of {@code keyspaces}, or of any key if that is empty. */
     record CheckEmpty(Target target, Set<String> keyspaces) implements TaskSpec {}
+
+    /**
+     * From feature level 6: fails if the node lacks the restore's hold, or has accepted a field of its keyspaces before it had it. A node with
+     * a row from up to {@code cutPosition} has passed an earlier check.
+     */
+    record CheckNoFields(String holdName, long cutPosition) implements TaskSpec {}
 
     /**
      * Adds to the node's store the rows of {@code segments} that belong there. The result's number identifies the node's

@@ -105,7 +105,8 @@ public final class RestoreIngestion {
         }
     }
 
-    private PurgeHold getActiveHold(String holdName) {
+    /** Throws {@link IllegalStateException} unless the node knows {@code holdName} as an unfinished restore. */
+    public PurgeHold getActiveHold(String holdName) {
         PurgeHold hold = node.state().getHolds().findHold(holdName);
         if (hold == null || !hold.isActive() || !hold.isIngestion()) {
             throw new IllegalStateException(hold == null ? "it has not heard of the restore" : "the restore has ended");

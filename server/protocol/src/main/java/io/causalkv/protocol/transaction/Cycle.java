@@ -37,6 +37,7 @@ import io.causalkv.protocol.request.RequestWeight;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
+import io.causalkv.protocol.write.RestoredHashes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -231,6 +232,7 @@ final class Cycle {
                 : AttemptChecks.checkMissingReceipt(request, replica, overlaid == null ? states : overlaid);
         refusal = refusal != null ? refusal : checkReplyMemory(replyBytes);
         refusal = refusal != null ? refusal : checkImports(unraisedWrites);
+        refusal = refusal != null ? refusal : RestoredHashes.checkItems(node, writes);
         refusal = refusal != null ? refusal : checkExtension(writes);
         refusal = refusal != null || !hasWrites ? refusal : tryAddWrites(writes, session, inherited);
         if (refusal == null) {

@@ -16,6 +16,7 @@ import io.causalkv.core.transaction.SweepVersions;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.model.HeaderVersions;
+import io.causalkv.protocol.model.ProvisionalHeaders;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.node.LocalNode;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * live field that is unchanged since then, proves that it has not. Without that proof the origin refuses the header with {@link
  * ErrorCode#WRITE_CONFLICT}. It does so too if a witness arrives after a transaction has found the hash empty. A header stays provisional
  * until the command sends it again with a higher version ({@link HeaderVersions}), which repeats the check for the puts that had missed it.
+ * Until then its expiry cannot pass ({@link ProvisionalHeaders}).
  */
 public final class ImportedHashes {
     private static final byte[] LOWEST_FIELD = {0};
@@ -237,7 +239,8 @@ public final class ImportedHashes {
         private void mergeHeader() {
             PartitionMask mask = computeMask(node.state().getFrontier().getTimestamp());
             long marginMicros = EXPIRY_MARGIN_READ_WAITS * node.config().readWaitMicros();
-            PartitionHeader imported = PartitionHeader.decodeHeader(request.version(), request.value());
+            PartitionHeader requested = PartitionHeader.decodeHeader(request.version(), request.value());
+            PartitionHeader imported = ProvisionalHeaders.removeFlag(requested);
             if (mask.pendingExpiry() <= node.clock().getTimeMicros() + marginMicros) {
                 // The frontier could pass that expiry before the write's position, and the fields would return.
                 onReply.accept(new Reply.Failure(
@@ -261,14 +264,19 @@ public final class ImportedHashes {
             } else if (!imported.hasExpiry()) {
                 replaceHeader(mask, imported);
             } else {
+                PartitionHeader written = ProvisionalHeaders.hasFlag(requested)
+                                && versions.isProvisional(request.version())
+                        ? new PartitionHeader(
+                                imported.clearedThrough(), PartitionHeader.UNCONFIRMED_EXPIRY, imported.writeTime())
+                        : imported;
                 findField(
                         createWitnessFilter(),
-                        () -> replaceHeader(mask, imported),
-                        () -> mergeWithoutWitness(mask, imported));
+                        () -> replaceHeader(mask, written),
+                        () -> mergeWithoutWitness(mask, written));
             }
         }
 
-        /** The next put ends the expiry of a hash that is empty. A provisional expiry that has passed stays, since its fields would return. */
+        /** The next put ends the expiry of a hash that is empty. An expiry of the 0.4.0 command that has passed stays, since its fields would return. */
         private void mergeWithoutWitness(PartitionMask mask, PartitionHeader imported) {
             if (mask.hasPassedExpiry() && hasProvisionalExpiry()) {
                 skipItem();

@@ -24,6 +24,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.HeaderVersions;
+import io.causalkv.protocol.model.ProvisionalHeaders;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.simulator.scenario.Fault;
@@ -232,7 +233,7 @@ final class ImportedHashTest {
         changeHold(PurgeHold.createActive("carts", "", getTime() - timestampCount, getTime(), 1));
         hash.cluster.runFor(4 * SECOND);
         Request.Write line = createHeader(getTime() + LONG_TIME_TO_LIVE_MICROS);
-        Request.Write header = changeVersion(line, new HeaderVersions(hold).createProvisional(line.version()));
+        Request.Write header = createProvisional(line);
         importField("imported");
         hash.cluster.runFor(SECOND);
         hash.cluster.setDropFilter((senderId, _, _) -> senderId == 2);
@@ -243,11 +244,11 @@ final class ImportedHashTest {
         assertThat(hash.cluster.awaitReply(reply)).isInstanceOf(Reply.Done.class);
         hash.cluster.runFor(2 * SECOND);
 
-        assertConflict(createConfirmation(header));
+        assertConflict(createConfirmation(line));
         // The origin replies before it has logged the withdrawal's commit.
         hash.cluster.runFor(SECOND);
         hash.cluster.sendWrite(2, header);
-        assertConflict(createConfirmation(header));
+        assertConflict(createConfirmation(line));
 
         assertHash(Versioned.NO_EXPIRY, "later");
     }
@@ -269,9 +270,8 @@ final class ImportedHashTest {
         assertConflict(header);
     }
 
-    /** A known issue. With a fix, the field "later" remains. */
     @Test
-    void isExpectedToFailToWithdrawExpiryThatPassesBeforeItsConfirmation() {
+    void withdrawsExpiryWhoseTimePassesBeforeItsConfirmation() {
         startFourReplicas();
         startImport();
         importField("imported");
@@ -279,16 +279,62 @@ final class ImportedHashTest {
         replaceFieldAndCrashHolders();
         Request.Write header = createHeader(getTime() + 8 * SECOND);
         // The frontier has no cap yet.
-        hash.cluster.sendWrite(2, header);
+        hash.cluster.sendWrite(2, createProvisional(header));
         hash.cluster.runFor(5 * SECOND);
         assertRefusal(hash.cluster.sendRequest(2, createConfirmation(header)), ErrorCode.REPLICA_BEHIND);
 
         hash.cluster.runFor(15 * SECOND);
-        hash.cluster.sendWrite(2, createConfirmation(header));
+        // The empty name is that of the counter.
+        assertHash(Versioned.NO_EXPIRY, "", "later");
+        assertConflict(createConfirmation(header));
 
-        assertThat(hash.getField(2, Context.EMPTY, "later", Request.ReadMode.LATEST)
-                        .value())
-                .isNull();
+        assertHash(Versioned.NO_EXPIRY, "", "later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesExpiryOnlyAtItsConfirmation(boolean hasPassed) {
+        long expiry = getTime() + (hasPassed ? 8 * SECOND : LONG_TIME_TO_LIVE_MICROS);
+        Request.Write header = importProvisionalHash(expiry);
+        assertHash(Versioned.NO_EXPIRY, "imported");
+
+        hash.cluster.sendWrite(1, createConfirmation(header));
+
+        assertHash(expiry, hasPassed ? new String[0] : new String[] {"imported"});
+    }
+
+    @Test
+    void confirmationLosesToPersistOfProvisionalHash() {
+        Request.Write header = importProvisionalHash(getTime() + LONG_TIME_TO_LIVE_MICROS);
+        var hasExpiry = new Condition.PartitionExpiryCompares(KEY, Condition.Relation.BELOW, Expiration.NEVER);
+        assertThat(hash.cluster
+                        .runTransaction(
+                                0,
+                                Transaction.of(new Step.Try(
+                                        List.of(hasExpiry), new Step.ExpirePartition(KEY, Expiration.NEVER, true))))
+                        .getLastResult()
+                        .isDone())
+                .isFalse();
+
+        hash.cluster.sendWrite(1, createConfirmation(header));
+
+        assertHash(Versioned.NO_EXPIRY, "imported");
+    }
+
+    @Test
+    void confirmationLosesToPutIntoEmptiedHashThatItHasMissed() {
+        Request.Write header = importProvisionalHash(getTime() + LONG_TIME_TO_LIVE_MICROS);
+        hash.cluster.setDropFilter((senderId, _, _) -> senderId == 2);
+        var reply = hash.cluster.startRequest(2, createConfirmation(header));
+        hash.cluster.runFor(10 * MILLISECOND);
+        Context context = hash.deleteField(1, Context.EMPTY, "imported");
+        var putReply = hash.cluster.startRequest(1, hash.createWrite(context, List.of("later"), List.of()));
+        hash.cluster.runFor(10 * MILLISECOND);
+        hash.cluster.setDropFilter((_, _, _) -> false);
+
+        assertThat(hash.cluster.awaitReply(reply)).isInstanceOf(Reply.Done.class);
+        assertThat(hash.cluster.awaitReply(putReply)).isInstanceOf(Reply.Done.class);
+        assertHash(Versioned.NO_EXPIRY, "later");
     }
 
     @Test
@@ -398,7 +444,7 @@ final class ImportedHashTest {
         importField("a");
         Request.Write header = createHeader(expiry);
 
-        hash.cluster.sendWrite(1, header);
+        hash.cluster.sendWrite(1, createProvisional(header));
         hash.cluster.runFor(SECOND);
         hash.cluster.sendWrite(2, createConfirmation(header));
 
@@ -533,11 +579,28 @@ final class ImportedHashTest {
         assertRefusal(hash.cluster.sendRequest(2, write), ErrorCode.WRITE_CONFLICT);
     }
 
-    private Request.Write createConfirmation(Request.Write header) {
-        return changeVersion(header, new HeaderVersions(hold).createConfirmed(header.version()));
+    /** Returns the line of the header, after results have begun to exceed the import's versions. */
+    private Request.Write importProvisionalHash(long expiry) {
+        startImport();
+        importField("imported");
+        hash.cluster.runFor(SECOND);
+        Request.Write header = createHeader(expiry);
+        hash.cluster.sendWrite(2, createProvisional(header));
+        hash.cluster.runFor(PURGE_MICROS);
+        return header;
     }
 
-    private static Request.Write changeVersion(Request.Write header, Version version) {
+    private Request.Write createProvisional(Request.Write header) {
+        return new Request.Write(
+                0,
+                header.key(),
+                ProvisionalHeaders.encodeRequest(PartitionHeader.decodeHeader(header.version(), header.value())),
+                new HeaderVersions(hold).createProvisional(header.version()),
+                Context.EMPTY);
+    }
+
+    private Request.Write createConfirmation(Request.Write header) {
+        Version version = new HeaderVersions(hold).createConfirmed(header.version());
         return new Request.Write(0, header.key(), header.value(), version, Context.EMPTY);
     }
 
