@@ -6,4 +6,6 @@
 - **Fix:** The write takes effect, and the reply is the indeterminate error `COUNT_UNKNOWN`. The read has the timeout of any other.
 - **Rejected on paper:** Refusing the write, which would leave a session with an unreachable write no way to delete its key.
 - **Test:** `KeyDeletionTest.deletesAStringWhoseNewestWriteIsUnreachable`.
+- **The packages** needed no change. On node processes, with the key's last write unreachable, each raised the error for `HSET`, `HDEL`, `DEL` and a `MULTI`, and the exported token read the write at another site and after the heal.
+  Their own tests get the error from a proxy.
 - **Cost:** Such a command gets an error although it has written, also where the guess was right. `HMSET` has no count.

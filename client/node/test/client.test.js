@@ -145,6 +145,35 @@ test("a repeated write returns the count from before its first attempt", async (
   await proxy.holdResult;
 });
 
+/** Replaces the count 1 of a SESSION RUN with the reply of a node whose read for it has failed. */
+function failCountRead(reply) {
+  return String(reply).replace("*1\r\n:1\r\n", "*1\r\n-COUNT_UNKNOWN (permanent, indeterminate) the write has taken effect\r\n");
+}
+
+test("a write with an unknown count is sent once, and stays in the token", async (context) => {
+  const proxy = await new HoldingProxy().start(context);
+  const session = createClient(context, { urls: [proxy.url] }).openSession();
+  const key = `tests/${randomUUID()}`;
+  const replies = [];
+  proxy.convertReply = async (data) => replies.push(data) && failCountRead(data);
+  // SESSION PREPARE returns no count for a read, as after a failed read.
+  proxy.convertRequest = async (data) => (data.includes("PREPARE") ? String(data).replace("HSET", "MGET") : data);
+
+  await assert.rejects(session.redis.hSet(key, "a", "1"), { code: "COUNT_UNKNOWN", isRetryable: false, isIndeterminate: true });
+
+  assert.equal(proxy.callCount, 1);
+  assert.ok(replies.join("").includes(`\n${session.exportToken()}\r\n*1\r\n:1\r\n`));
+  assert.equal(await session.redis.hGet(key, "a"), "1");
+});
+
+test("returns the prepared count if the second read fails", async (context) => {
+  const proxy = await new HoldingProxy().start(context);
+  const session = createClient(context, { urls: [proxy.url] }).openSession();
+  proxy.convertReply = async (data) => failCountRead(data);
+
+  assert.equal(await session.redis.hSet(`tests/${randomUUID()}`, "a", "1"), 1);
+});
+
 test("a write carries the token of its count, and counts the longest key", async (context) => {
   const { proxy } = await createFixture(context);
   const key = `tests@site1/${randomUUID().padEnd(1024, "x")}`;

@@ -150,6 +150,31 @@ class ClientTest(unittest.TestCase):
 
             self.assertEqual(run_write(), expected)
 
+    def fail_count_read(self):
+        """Replaces the count 1 of each SESSION RUN with the reply of a node whose read for it has failed."""
+        error = b"*1\r\n-COUNT_UNKNOWN (permanent, indeterminate) the write has taken effect\r\n"
+        self.proxy.convert_reply = lambda data: data.replace(b"*1\r\n:1\r\n", error)
+
+    def test_write_with_unknown_count_is_sent_once_and_stays_in_token(self):
+        session, replies, requests = self.open_proxy_session(), [], []
+        self.fail_count_read()
+        convert_reply = self.proxy.convert_reply
+        self.proxy.convert_reply = lambda data: replies.append(data) or convert_reply(data)
+        # SESSION PREPARE returns no count for a read, as after a failed read.
+        self.proxy.convert_request = lambda data: requests.append(data) or data.replace(b"HSET", b"MGET" if b"PREPARE" in data else b"HSET")
+
+        with self.assertRaisesRegex(CausalKvError, r"^COUNT_UNKNOWN \(permanent, indeterminate\)"):
+            session.hset(self.key, "a", "1")
+
+        self.assertEqual(sum(b"RUN" in request for request in requests), 1)
+        self.assertIn(f"\n{session.export_token()}\r\n*1\r\n:1\r\n".encode(), b"".join(replies))
+        self.assertEqual(session.hget(self.key, "a"), "1")
+
+    def test_returns_prepared_count_if_second_read_fails(self):
+        self.fail_count_read()
+
+        self.assertEqual(self.open_proxy_session().hset(self.key, "a", "1"), 1)
+
     def test_write_carries_token_of_its_count(self):
         self.direct.set(self.key, 1)
         requests = []
