@@ -131,7 +131,8 @@ public final class NodeInspector {
         return new KeyDiagnostics(
                 replica == null ? null : replica.getStatus(),
                 entries,
-                requests.getGetService().explainRefusal(key, context));
+                requests.getGetService().explainRefusal(key, context),
+                requests.getStamper().findLostWrites(key, context));
     }
 
     /** Returns whether this node was removed as dead, and the rows that it kept may lack a write that it acknowledged. */

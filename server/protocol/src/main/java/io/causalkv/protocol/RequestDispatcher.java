@@ -163,6 +163,10 @@ final class RequestDispatcher {
         return readAdmission;
     }
 
+    ContextStamper getStamper() {
+        return stamper;
+    }
+
     GetService getGetService() {
         return gets;
     }

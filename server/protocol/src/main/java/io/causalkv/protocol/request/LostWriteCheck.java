@@ -87,6 +87,17 @@ final class LostWriteCheck {
                 .orElse(reply);
     }
 
+    /** Returns the latest lost writes of the shard of {@code key} on which the context depends, or null. */
+    @Nullable
+    LostWrites findLostWrites(Key key) {
+        return skippedEvidence.stream()
+                .filter(evidence -> isInShard(key.getLocator(), evidence.range))
+                .max(Comparator.<Evidence>comparingLong(evidence -> evidence.range.end())
+                        .thenComparing(evidence -> evidence.dot != null))
+                .map(evidence -> new LostWrites(evidence.range.end() - 1, createRefusal(evidence)))
+                .orElse(null);
+    }
+
     private static Refusal createRefusal(Evidence evidence) {
         String cause = " writes of shard " + evidence.range.shardId()
                 + " that two replicas have lost, at least one to an old image. Write the key again, or start a new session";

@@ -13,7 +13,9 @@ import io.causalkv.core.context.ShardDots;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.NodeInspector;
 import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.protocol.request.LostWrites;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
@@ -94,6 +96,23 @@ class ImageAndLostDiskTest {
         ScriptedCluster.Session reader = cluster.openSession(2);
         assertThat(reader.getValue(KEY).version()).isEqualTo(rewritten);
         assertThat(getToken(reader).getDots()).isEmpty();
+    }
+
+    @Test
+    void explainsTheRefusalOfTheWriterUntilTheKeyIsRewritten() {
+        failHolders(true);
+        cluster.runFor(10 * SECOND);
+        assertThat(writer.getRefusal(KEY).code()).isEqualTo(ErrorCode.DATA_LOST);
+        NodeInspector inspector = cluster.getNode(0).getProtocol().getInspector();
+
+        LostWrites lost = inspector.explainKey(KEY, getToken(writer)).lostWrites();
+
+        assertThat(lost).isNotNull();
+        assertThat(lost.refusal().code()).isEqualTo(ErrorCode.DATA_LOST);
+        assertThat(lost.endPosition())
+                .isGreaterThanOrEqualTo(written.timestamp())
+                .isLessThan(writer.putValue(KEY).timestamp());
+        assertThat(inspector.explainKey(KEY, Context.EMPTY).lostWrites()).isNull();
     }
 
     @Test
