@@ -6,8 +6,8 @@ import { CausalKvError, convertError, createTimeoutError } from "./errors.js";
 import { type Node, PROBE_MILLISECONDS } from "./node.js";
 import { type Call, LATE_REPLY_MILLISECONDS } from "./pool.js";
 
-/** A command can overwrite writes from up to 500 ms after its time, and a node checks for later transactions only after 1 s. */
-const INDETERMINATE_MILLISECONDS = 1000;
+/** A command can overwrite writes from up to 2 s after its time. */
+const INDETERMINATE_MILLISECONDS = 2500;
 
 const MAX_PROBE_AGE_MILLISECONDS = 5000;
 const LOCAL_PROBE_INTERVAL_MILLISECONDS = 4000;

@@ -19,8 +19,8 @@ _MAX_PROBE_AGE_SECONDS = 5.0
 _LOCAL_PROBE_INTERVAL_SECONDS = 4.0
 _MAX_BACKOFF_SECONDS = 0.2
 
-_INDETERMINATE_SECONDS = 1.0
-"""A command can overwrite writes from up to 0.5 s after its time, and a node checks for later transactions only after 1 s."""
+_INDETERMINATE_SECONDS = 2.5
+"""A command can overwrite writes from up to 2 s after its time."""
 
 
 class Router:

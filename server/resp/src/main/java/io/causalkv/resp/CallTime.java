@@ -40,7 +40,10 @@ final class CallTime {
     /** A transaction that arrives within this time is not refused for concurrent writes, so those on a hot key make progress. */
     private static final long TRANSACTION_GRACE_MICROS = 500_000;
 
-    /** A client must not report a call as indeterminate earlier than this after its time. */
+    /** The same for a time of {@code SESSION PREPARE}, whose client waits 2.5 s. A distant, contended leader needs over 0.5 s. */
+    private static final long PREPARED_TRANSACTION_GRACE_MICROS = 2_000_000;
+
+    /** No client may report a call as indeterminate earlier than this after its time. */
     private static final long MIN_ABANDONMENT_MICROS = 1_000_000;
 
     private static final String PLAIN_SUFFIX = ":plain";
@@ -140,9 +143,17 @@ final class CallTime {
         }
     }
 
+    /** Returns whether a write at {@code nowMicros} makes the condition of {@link #createWriteBound} false. */
+    boolean hasWriteBoundPassed(long nowMicros) {
+        return nowMicros > getWriteBoundMicros();
+    }
+
     /** Returns the condition for a transaction that overwrites, since its result cannot be backdated. */
     Condition createWriteBound(Key key) {
-        long boundMicros = timeMicros + TRANSACTION_GRACE_MICROS;
-        return new Condition.NotWrittenAfter(key, boundMicros, boundMicros);
+        return new Condition.NotWrittenAfter(key, getWriteBoundMicros(), getWriteBoundMicros());
+    }
+
+    private long getWriteBoundMicros() {
+        return timeMicros + (isPrepared() ? PREPARED_TRANSACTION_GRACE_MICROS : TRANSACTION_GRACE_MICROS);
     }
 }

@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
@@ -28,13 +29,15 @@ final class ScriptRun {
     private static final long TIMEOUT_MILLIS = 5000;
     private static final int ITEM_OVERHEAD_BYTES = 160;
     private static final long MAX_BACKOFF_MILLIS = 200;
+    private static final Failure LATE_IN_QUEUE = new Failure(
+            ErrorCode.VERSION_EXPIRED,
+            "not written, because the script has waited behind writes of its key since the time of SESSION RUN AT");
 
     private final Execution execution;
     private final Scripts scripts;
     private final byte[] source;
     private final List<byte[]> keys;
     private final List<byte[]> arguments;
-    private final Runnable firstStep;
     private @Nullable Key queueKey;
     private long backoffMillis = 5;
 
@@ -49,7 +52,6 @@ final class ScriptRun {
         this.source = source;
         this.keys = keys;
         this.arguments = arguments;
-        firstStep = () -> execution.runStep(this::readPartition);
         Future<?> timer =
                 execution.getServer().scheduleTimer(() -> execution.runStep(this::handleTimeout), TIMEOUT_MILLIS);
         execution.setEndListener(() -> {
@@ -120,14 +122,18 @@ final class ScriptRun {
         new ScriptRun(execution, source, keys, values).joinQueue(key);
     }
 
+    void startAttempt() {
+        execution.runStep(this::readPartition);
+    }
+
     private void joinQueue(Key key) {
         queueKey = key;
-        scripts.addRun(key, firstStep);
+        scripts.addRun(key, this);
     }
 
     private void leaveQueue() {
         if (queueKey != null) {
-            scripts.removeRun(queueKey, firstStep);
+            scripts.removeRun(queueKey, this);
         }
     }
 
@@ -175,11 +181,15 @@ final class ScriptRun {
                 && FeatureLevels.hasLevel6(execution.getServer().getMap())) {
             conditions.add(new Condition.TimeBefore(key, expiry));
         }
+        var transaction = new Transaction(conditions, steps);
         TransactionSender.sendTransaction(
                 execution,
-                new Transaction(conditions, steps),
+                transaction,
                 outcome -> {
                     if (outcome.isApplied()) {
+                        if (TransactionSender.overwritesItems(transaction)) {
+                            refuseLateRuns();
+                        }
                         execution.finishWith(reply);
                     } else {
                         finishTransaction();
@@ -189,7 +199,26 @@ final class ScriptRun {
                         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
                     }
                 },
-                execution::finishWithFailure);
+                failure -> {
+                    if (failure.equals(CallTime.KEY_CHANGED)) {
+                        refuseLateRuns();
+                    }
+                    execution.finishWithFailure(failure);
+                });
+    }
+
+    /**
+     * The key has just been written, so the waiting calls of this script whose {@link CallTime#createWriteBound bound} has passed could
+     * not commit. Their clients take new times at once, instead of after a turn that would make the calls behind them late too.
+     */
+    private void refuseLateRuns() {
+        long nowMicros = execution.getEngine().getClusterTimeMicros();
+        for (ScriptRun run : scripts.listWaitingRuns(Objects.requireNonNull(queueKey))) {
+            CallTime callTime = run.execution.findCallTime();
+            if (callTime != null && callTime.hasWriteBoundPassed(nowMicros) && Arrays.equals(run.source, source)) {
+                run.execution.runStep(() -> run.execution.finishWithFailure(LATE_IN_QUEUE));
+            }
+        }
     }
 
     private void finishTransaction() {

@@ -6,10 +6,12 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Fields;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -31,7 +33,7 @@ final class Scripts {
     private final LinkedHashMap<String, byte[]> sourcesByDigest = new LinkedHashMap<>(16, 0.75f, true);
 
     /** The first run of a key is the one that proceeds. */
-    private final Map<Key, SequencedSet<Runnable>> runsByKey = new HashMap<>();
+    private final Map<Key, SequencedSet<ScriptRun>> runsByKey = new HashMap<>();
 
     /** Only the scripts' thread uses it. */
     private final LuaProcessPool processes = new LuaProcessPool();
@@ -100,17 +102,24 @@ final class Scripts {
     }
 
     /** Runs {@code run} once the earlier ones of {@code key} are removed, since all but one would have to be repeated. */
-    void addRun(Key key, Runnable run) {
-        SequencedSet<Runnable> runs = runsByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>());
+    void addRun(Key key, ScriptRun run) {
+        SequencedSet<ScriptRun> runs = runsByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>());
         runs.add(run);
         if (runs.getFirst() == run) {
-            run.run();
+            run.startAttempt();
         }
     }
 
+    /** Returns the runs of {@code key} that have not started. */
+    List<ScriptRun> listWaitingRuns(Key key) {
+        return runsByKey.getOrDefault(key, Collections.emptySortedSet()).stream()
+                .skip(1)
+                .toList();
+    }
+
     /** Has no effect if {@code run} is removed already. */
-    void removeRun(Key key, Runnable run) {
-        SequencedSet<Runnable> runs = runsByKey.get(key);
+    void removeRun(Key key, ScriptRun run) {
+        SequencedSet<ScriptRun> runs = runsByKey.get(key);
         if (runs == null) {
             return;
         }
@@ -119,7 +128,7 @@ final class Scripts {
         if (runs.isEmpty()) {
             runsByKey.remove(key);
         } else if (wasFirst) {
-            server.submitTask(runs.getFirst());
+            server.submitTask(runs.getFirst()::startAttempt);
         }
     }
 

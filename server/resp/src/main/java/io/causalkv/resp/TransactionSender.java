@@ -55,7 +55,9 @@ final class TransactionSender {
             attemptTransactionAt(callTime);
             return;
         }
-        if (transaction.isReadOnly() || presence.checkConnected() || (!presence.hasExpired() && !overwritesItems())) {
+        if (transaction.isReadOnly()
+                || presence.checkConnected()
+                || (!presence.hasExpired() && !overwritesItems(transaction))) {
             sendAttempt(transaction);
             return;
         }
@@ -82,7 +84,7 @@ final class TransactionSender {
         } else if (callTime.isRepeated()) {
             execution.recordPossibleWrite();
             onFailure.accept(CallTime.NOT_REPEATABLE);
-        } else if (overwritesItems()) {
+        } else if (overwritesItems(transaction)) {
             sendBoundedAttempt(callTime.createWriteBound(transaction.getKey()));
         } else {
             sendAttempt(transaction);
@@ -96,7 +98,7 @@ final class TransactionSender {
     }
 
     /** Returns false if the steps only add, as a late command may in Redis too. A write of an absent item overwrites its delete. */
-    private boolean overwritesItems() {
+    static boolean overwritesItems(Transaction transaction) {
         return !transaction.steps().stream()
                 .allMatch(step -> step instanceof Step.Try attempt
                         && (attempt.step() instanceof Step.Add || attempt.step() instanceof Step.AddDecimal));

@@ -6,6 +6,8 @@ import io.causalkv.client.token.TokenCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -97,6 +99,45 @@ class CallTimeTest {
                 .startsWith("-VERSION_EXPIRED (retryable) not written");
         assertThat(getReplies(runCall(client, "AT " + readTime(), "", "GETSET timed/swap current")))
                 .isEqualTo("later");
+    }
+
+    /** A distant leader of a contended hash evaluates a transaction about 1 s after its call. */
+    @ParameterizedTest
+    @CsvSource({"1000000, :1", "2100000, -VERSION_EXPIRED"})
+    void allowsWritesFor2SecondsAfterAPreparedTime(long ageMicros, String expected) throws IOException {
+        String key = "timed/viewers" + ageMicros;
+        String expire = "EXPIRE " + key + " 60";
+        String wallOffset = RawClient.getFirstElement(prepareCall("", expire)).split(":")[1];
+        long writeMicros = readTime();
+        runCall(client, "AT " + writeMicros, "", "HSET " + key + " ana 1");
+
+        String reply = runCall(client, "AT " + (writeMicros - ageMicros) + ":" + wallOffset, "", expire);
+
+        assertThat(getReplies(reply)).startsWith(expected);
+    }
+
+    /** Each such call would take two transactions, and so delay the calls behind it beyond their own bounds. */
+    @Test
+    void refusesTheLateCallsThatWaitBehindAnOverwritingScriptWithoutRunningThem() throws IOException {
+        String setScript = "return(redis.call('GETSET',KEYS[1],ARGV[1]))";
+        String getScript = "return(redis.call('GET',KEYS[1]))";
+        client.runLine("SET timed/queue old");
+        client.runCommand("SCRIPT", "LOAD", setScript);
+        long timeMicros = readTime();
+        String early = "SESSION RUN AT " + (timeMicros - 2_000_000) + "  ";
+        String current = "SESSION RUN AT " + (timeMicros + 900_000) + "  ";
+
+        client.sendText(Stream.of(
+                        current + "5 EVAL " + setScript + " 1 timed/queue first",
+                        early + "5 EVAL " + setScript + " 1 timed/queue late",
+                        early + "4 EVAL " + getScript + " 1 timed/queue")
+                .map(call -> RawClient.encodeCommand(call.split(" ")))
+                .collect(Collectors.joining()));
+
+        assertThat(getReplies(client.readReply())).isEqualTo("old");
+        assertThat(getReplies(client.readReply()))
+                .startsWith("-VERSION_EXPIRED (retryable) not written, because the script has waited");
+        assertThat(getReplies(client.readReply())).isEqualTo("first");
     }
 
     @ParameterizedTest
