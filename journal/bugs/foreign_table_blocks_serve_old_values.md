@@ -5,4 +5,4 @@
 - **Cause:** In format 5 a block's checksum depends on neither its file nor its offset.
 - **Fix:** From feature level 6, tables have [format 6](../table-identity.md#blocks-of-another-table). Tables of format 5 keep the weakness until a compaction rewrites them.
 - **Cost:** A format of level 6, and one addition for each block. Not timed.
-- **Test:** `StoreDamageTest.reportsTheBlocksOfAnOlderTableInsideANewerOne`.
+- **Test:** `StoreDamageTest.reportsTheBlocksOfAnOlderTableInsideANewerOne`. The expected failure for format 5 is `isExpectedToFailToReportTheBlocksOfAnOlderTableInsideOneOfFormat5`.

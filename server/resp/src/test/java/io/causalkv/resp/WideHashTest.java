@@ -3,11 +3,13 @@ package io.causalkv.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.cluster.LocalCluster;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A hash whose key, if counted for each field, exceeds the limit of a range. */
+/** Hashes that exceed the limit of a batch, or that of a range if their key is counted for each field. */
 @Tag("process")
 class WideHashTest {
     private static final String KEY = "k".repeat(1000);
@@ -28,6 +30,21 @@ class WideHashTest {
 
             assertThat(runUntilDecided(client, "HLEN")).isEqualTo(":" + FIELD_COUNT);
             assertThat(runUntilDecided(client, "HKEYS").split(", ").length).isEqualTo(FIELD_COUNT);
+        }
+    }
+
+    @Test
+    void isExpectedToFailToDeleteOver1024FieldsInATransaction() throws Exception {
+        try (var cluster = LocalCluster.startTemporary(TestClusters.createThreeSiteOptions());
+                var client = new RawClient(TestClusters.getPort(cluster, "a"))) {
+            String fields =
+                    IntStream.range(0, 1100).mapToObj(field -> field + " v").collect(Collectors.joining(" "));
+            TestClusters.waitUntil(() -> client.runLine("HSET wide " + fields).startsWith(":"));
+
+            TestClusters.waitUntil(() -> client.runLine("EVAL return(redis.call('DEL',KEYS[1])) 1 wide")
+                    .startsWith("-BATCH_TOO_LARGE"));
+
+            assertThat(client.runLine("HLEN wide")).isEqualTo(":1100");
         }
     }
 
