@@ -107,7 +107,7 @@ class CallTimeTest {
     void allowsWritesFor2SecondsAfterAPreparedTime(long ageMicros, String expected) throws IOException {
         String key = "timed/viewers" + ageMicros;
         String expire = "EXPIRE " + key + " 60";
-        String wallOffset = RawClient.getFirstElement(prepareCall("", expire)).split(":")[1];
+        String wallOffset = RawClient.getFirstElement(prepareCall("", expire)).split(":", 2)[1];
         long writeMicros = readTime();
         runCall(client, "AT " + writeMicros, "", "HSET " + key + " ana 1");
 
