@@ -71,9 +71,7 @@ record ConsensusGroup(LocalNode node, PeerMonitor peers, Replica replica, List<I
                     && stream.getDecidedThrough() >= theirs.decidedThrough()
                     && !GapMerge.hasUnmergedEntries(stream.getWatermarks(), peerId, theirs)
                     // Closing a gap commits its writes.
-                    && stream.getGaps().stream()
-                            .noneMatch(
-                                    gap -> gap.end() <= theirs.decidedThrough() && theirs.findGap(gap.end()) == null);
+                    && !theirs.hasClosedGapOf(stream.getWatermarks());
         });
     }
 

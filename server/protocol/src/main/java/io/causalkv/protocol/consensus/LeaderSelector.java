@@ -6,10 +6,12 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Ring;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.model.ReplicaStatus;
+import io.causalkv.protocol.model.Watermarks;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Names the member that should lead a shard. Nodes may disagree, which costs elections and never safety. */
 final class LeaderSelector {
@@ -55,7 +57,7 @@ final class LeaderSelector {
         return leaderId;
     }
 
-    /** Being live counts most, and then having all rows. */
+    /** Being able to win counts most, then being live, and then having all rows. */
     private int rankCandidate(int nodeId, boolean canLeadLocally) {
         boolean isEligible = canLeadLocally;
         boolean hasAllRows = group.replica().hasAllRows();
@@ -64,6 +66,38 @@ final class LeaderSelector {
             isEligible = status != null && !status.collecting() && group.peers().isResponsive(nodeId);
             hasAllRows = status != null && status.hasAllRows();
         }
-        return isEligible ? (frontier.getLiveNodes().contains(nodeId) ? 2 : 0) + (hasAllRows ? 1 : 0) : INELIGIBLE;
+        if (!isEligible) {
+            return INELIGIBLE;
+        }
+        return (lacksClosedGap(nodeId) ? 0 : 4)
+                + (frontier.getLiveNodes().contains(nodeId) ? 2 : 0)
+                + (hasAllRows ? 1 : 0);
+    }
+
+    /**
+     * C2: returns whether {@code nodeId} cannot win until a silent member returns. It then needs the promises of all others, and cannot close
+     * a gap that one of them has closed.
+     */
+    private boolean lacksClosedGap(int nodeId) {
+        if (group.peerIds().stream().filter(group.peers()::isResponsive).count() >= group.getQuorumSize()) {
+            return false;
+        }
+        List<Watermarks> streams = listWatermarks(nodeId);
+        return IntStream.concat(
+                        IntStream.of(group.node().id()),
+                        group.peerIds().stream().mapToInt(id -> id))
+                .mapToObj(this::listWatermarks)
+                .flatMap(List::stream)
+                .anyMatch(theirs -> streams.stream()
+                        .anyMatch(own -> own.origin() == theirs.origin() && theirs.hasClosedGapOf(own)));
+    }
+
+    /** Returns an empty list for a silent member. */
+    private List<Watermarks> listWatermarks(int nodeId) {
+        if (nodeId == group.node().id()) {
+            return group.replica().listWatermarks();
+        }
+        ReplicaStatus status = group.peers().findLatestStatus(nodeId, group.replica());
+        return status != null && group.peers().isResponsive(nodeId) ? status.streams() : List.of();
     }
 }

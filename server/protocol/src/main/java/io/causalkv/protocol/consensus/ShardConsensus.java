@@ -119,13 +119,7 @@ final class ShardConsensus {
                     leadership.getRounds().handleVote(senderId, vote);
                 }
             }
-            case ConsensusMessage.LeaderRequest _ -> {
-                if (leadership != null && leadership.isActive()) {
-                    leadership.getRounds().resendValue(senderId);
-                } else {
-                    acquireLeadership();
-                }
-            }
+            case ConsensusMessage.LeaderRequest _ -> handleLeaderRequest(senderId);
             case ConsensusMessage.HandoverRequest _ -> {
                 if ((leadership != null || election != null) && findPreferredLeaderId() == senderId) {
                     successorId = senderId;
@@ -230,6 +224,19 @@ final class ShardConsensus {
             if (current.hasStarted()) {
                 service.getHandler().handleLeaderChange(replica);
             }
+        }
+    }
+
+    /** Only a working leader itself can ask for its replacement. Another sender may be too slow to hear it. */
+    private void handleLeaderRequest(int senderId) {
+        if (leadership != null && leadership.isActive()) {
+            leadership.getRounds().resendValue(senderId);
+        } else if (!hasWorkingLeader()) {
+            acquireLeadership();
+        } else if (heardLeaderId == senderId) {
+            // The sender has resigned, so there is no competing election to wait for.
+            nextElectionMicros = node.getMonotonicMicros();
+            acquireLeadership();
         }
     }
 

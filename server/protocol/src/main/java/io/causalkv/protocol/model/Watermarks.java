@@ -45,4 +45,9 @@ public record Watermarks(int origin, long received, long decidedThrough, List<St
     public long getGaplessComplete() {
         return StreamGap.lowerToGapStart(decidedThrough, gaps);
     }
+
+    /** Returns whether these watermarks have passed a gap that is open in {@code other}, and no longer have it. */
+    public boolean hasClosedGapOf(Watermarks other) {
+        return other.gaps.stream().anyMatch(gap -> gap.end() <= decidedThrough && findGap(gap.end()) == null);
+    }
 }

@@ -133,7 +133,7 @@ final class PartitionQueue {
         for (PendingTransaction pending : Stream.concat(repeats.stream(), arrivals.stream())
                 .filter(waiting -> waiting.getDeadlineMicros() <= node.getMonotonicMicros())
                 .toList()) {
-            refuseRequest(pending, Objects.requireNonNullElseGet(pending.getDelayCause(), defaultCause));
+            refuseAfterReplacement(pending, Objects.requireNonNullElseGet(pending.getDelayCause(), defaultCause));
         }
     }
 
@@ -194,7 +194,7 @@ final class PartitionQueue {
             repeats.remove(pending);
             arrivals.add(pending);
         }
-        refusals.forEach(this::refuseRequest);
+        refusals.forEach(this::refuseAfterReplacement);
         if (!extended.isEmpty() || !refusals.isEmpty()) {
             notifyListener();
         }
@@ -212,7 +212,7 @@ final class PartitionQueue {
         if (isLate || !unseen.isEmpty() || (decision != null && !leadership.isValidated(decision))) {
             if (decision != null) {
                 // Until this round ends, the next leader may still publish the decision.
-                leadership.propose(null, decision, ReadSet.EMPTY, _ -> addOpenDecisions(cycle, -1));
+                leadership.propose(null, decision, ReadSet.EMPTY, _ -> handleReplaced(cycle));
                 hasUnpublishedDecision = false;
             }
             repeatRequests(cycle, unseen);
@@ -225,6 +225,16 @@ final class PartitionQueue {
         }
         if (decision != null) {
             publisher.publishDecision(leadership, decision, dot -> handleCommit(leadership, cycle, decision, dot));
+        }
+    }
+
+    private void handleReplaced(Cycle cycle) {
+        addOpenDecisions(cycle, -1);
+        for (Cycle.Member member : cycle.getMembers()) {
+            Refusal refusal = member.pending().getDeferredRefusal();
+            if (refusal != null) {
+                refuseAfterReplacement(member.pending(), refusal);
+            }
         }
     }
 
@@ -266,6 +276,20 @@ final class PartitionQueue {
                 member.pending(),
                 new Reply.Transacted(member.pending().getRequest().id(), context, outcome),
                 outcome.isReplayed() ? TransactionCounter.REPLAYED : counter);
+    }
+
+    /**
+     * Refuses a waiting request once the rounds that replace its decisions have ended, so that its client may repeat it. If they time out,
+     * the leadership ends, and {@link #abandonRequests} answers it.
+     */
+    private void refuseAfterReplacement(PendingTransaction pending, Refusal refusal) {
+        if (pending.mayTakeEffect()) {
+            arrivals.remove(pending);
+            repeats.remove(pending);
+            pending.setDeferredRefusal(refusal);
+        } else {
+            refuseRequest(pending, refusal);
+        }
     }
 
     private void refuseRequest(PendingTransaction pending, Refusal refusal) {

@@ -50,6 +50,9 @@ final class PendingTransaction {
     /** The proposed decisions with its writes that a later leader could publish. */
     private int openDecisionCount;
 
+    /** The refusal that it gets once those decisions are replaced. */
+    private @Nullable Refusal deferredRefusal;
+
     PendingTransaction(Request.Transact request, Consumer<Reply> onReply, long deadlineMicros) {
         this.request = request;
         this.onReply = onReply;
@@ -168,6 +171,15 @@ final class PendingTransaction {
 
     boolean mayTakeEffect() {
         return openDecisionCount > 0 && !request.transaction().isReadOnly();
+    }
+
+    @Nullable
+    Refusal getDeferredRefusal() {
+        return deferredRefusal;
+    }
+
+    void setDeferredRefusal(Refusal refusal) {
+        deferredRefusal = refusal;
     }
 
     void sendReply(Reply reply) {

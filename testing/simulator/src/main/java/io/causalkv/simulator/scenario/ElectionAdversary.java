@@ -43,12 +43,11 @@ public final class ElectionAdversary {
 
     private void beginFault() {
         Shard shard = cluster.getShard(key);
-        List<Integer> pair = random.drawSample(
-                shard.members().stream()
-                        .filter(Member::isParticipant)
-                        .map(Member::nodeId)
-                        .toList(),
-                2);
+        List<Integer> memberIds = shard.members().stream()
+                .filter(Member::isParticipant)
+                .map(Member::nodeId)
+                .toList();
+        List<Integer> pair = random.drawSample(memberIds, 2);
         LinkAction cut = LinkAction.dropMessages(
                 random.drawOne(Scope.ofNodes(pair.getLast()), Scope.EVERYTHING), random.drawOne(Direction.values()));
         Fault.Action action = random.drawChance(0.85)
@@ -58,13 +57,16 @@ public final class ElectionAdversary {
                         NodeAction.PAUSE, NodeAction.KILL, NodeAction.POWER_LOSS, NodeAction.WIPE, NodeAction.OLD_DISK);
         long durationMicros = random.drawBetween(10 * MILLISECOND, random.drawOne(400 * MILLISECOND, MAX_FAULT_MICROS));
         faults.scheduleFault(new Fault(action, Scope.ofNodes(pair.getFirst()), 0, durationMicros));
-        List<Integer> order = random.drawSample(pair, 2);
+        int candidateId = random.drawSample(pair, 2).getFirst();
         var request = new PeerMessage.Consensus(shard, new ConsensusMessage.LeaderRequest());
+        // A candidate that hears a leader accepts only the request of that member.
         cluster.getEnvironment()
                 .events()
                 .scheduleAfter(
                         random.nextLong(durationMicros),
-                        () -> cluster.getNode(order.getFirst())
-                                .runAction(protocol -> protocol.handleMessage(order.getLast(), request)));
+                        () -> memberIds.stream()
+                                .filter(senderId -> senderId != candidateId)
+                                .forEach(senderId -> cluster.getNode(candidateId)
+                                        .runAction(protocol -> protocol.handleMessage(senderId, request))));
     }
 }

@@ -8,14 +8,18 @@ import static io.causalkv.simulator.support.TransactionCluster.toOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.wire.AttemptBounds;
 import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.ConsensusMessage;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.Ballot;
+import io.causalkv.protocol.transaction.TransactionCounter;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
@@ -251,9 +255,59 @@ class ConsensusTest {
         assertThat(listMessages(1, ConsensusMessage.Prepare.class)).hasSize(2);
     }
 
-    /** Makes {@code nodeId} a candidate, as a member that hears no leader does. */
+    @Test
+    void keepsAWorkingLeaderThatAnotherMemberDoesNotHear() {
+        cluster.runTransaction(0, INCREMENT);
+
+        deliverMessage(2, 1, cluster.nodes.getShard(KEY), new ConsensusMessage.LeaderRequest());
+        cluster.runFor(100 * MILLISECOND);
+
+        assertThat(listMessages(1, ConsensusMessage.Prepare.class)).isEmpty();
+    }
+
+    @Test
+    void acceptsAHandoverJustAfterItWasDeposed() {
+        startElection(1);
+        cluster.runUntil(
+                () -> !listMessages(1, ConsensusMessage.LeaderRequest.class).isEmpty(), SECOND);
+        cluster.runFor(50 * MILLISECOND);
+
+        assertThat(listMessages(0, ConsensusMessage.Prepare.class)).isNotEmpty();
+    }
+
+    @Test
+    void prefersAnotherLeaderIfTheHomeCannotCloseAGap() {
+        cluster.startRequest(1, cluster.createWrite(KEY, "5"));
+        cluster.runFor(10 * MILLISECOND);
+        cluster.injectFault(NodeAction.KILL, 100 * MILLISECOND, 1);
+        cluster.setDropFilter((senderId, receiverId, _) -> senderId == 1 && receiverId == 0 && hasGap(0));
+        cluster.runUntil(() -> hasGap(2), 5 * SECOND);
+        cluster.runUntil(() -> !hasGap(2), 5 * SECOND);
+        cluster.nodes.getNode(1).killNode();
+        cluster.runFor(3 * SECOND);
+        startElection(2);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(hasGap(0)).isTrue();
+        assertThat(awaitNumber(cluster.startTransaction(0, INCREMENT))).isEqualTo(6);
+    }
+
+    @Test
+    void refusesDefinitelyOnceItsDecisionIsReplaced() {
+        cluster.startRequest(1, cluster.createWrite(KEY, "5"));
+        cluster.runFor(5 * MILLISECOND);
+        var bounds = new AttemptBounds(0, cluster.nodes.getClusterTimeMicros() + 30 * MILLISECOND, 0);
+
+        Reply reply = cluster.sendRequest(0, new Request.Transact(0, INCREMENT, Context.EMPTY, Long.MAX_VALUE, bounds));
+
+        assertRefusal(reply, ErrorCode.DEADLINE_PASSED);
+        assertThat(cluster.getCount(0, TransactionCounter.REEVALUATED)).isOne();
+        cluster.assertValueEverywhere(KEY, "5");
+    }
+
+    /** Makes {@code nodeId} a candidate. The request comes from the leader, node 0, unless that is the candidate. */
     private void startElection(int nodeId) {
-        deliverMessage((nodeId + 1) % 3, nodeId, cluster.nodes.getShard(KEY), new ConsensusMessage.LeaderRequest());
+        deliverMessage(nodeId == 0 ? 1 : 0, nodeId, cluster.nodes.getShard(KEY), new ConsensusMessage.LeaderRequest());
     }
 
     private void deliverMessage(int senderId, int receiverId, Shard shard, ConsensusMessage message) {
@@ -271,6 +325,12 @@ class ConsensusTest {
 
     private long awaitNumber(CompletableFuture<Reply> reply) {
         return toOutcome(cluster.awaitReply(reply)).getLastResult().number();
+    }
+
+    private boolean hasGap(int nodeId) {
+        return cluster.nodes.getNode(nodeId).getProtocol().getDiagnostics().replicas().stream()
+                .flatMap(replica -> replica.status().streams().stream())
+                .anyMatch(stream -> !stream.gaps().isEmpty());
     }
 
     private boolean hasOpenDecision(int nodeId) {

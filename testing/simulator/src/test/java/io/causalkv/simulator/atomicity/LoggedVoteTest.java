@@ -138,7 +138,7 @@ class LoggedVoteTest {
                         && sent.body() instanceof ConsensusMessage.CopyReply reply
                         && replies.add(reply)));
         cluster.injectFault(NodeAction.DISK_STALL, 250 * MILLISECOND, 0, 2);
-        deliverMessage(2, 1, new ConsensusMessage.LeaderRequest());
+        deliverMessage(0, 1, new ConsensusMessage.LeaderRequest());
         cluster.runFor(10 * MILLISECOND);
         cluster.injectFault(NodeAction.DISK_STALL, 450 * MILLISECOND, 1);
         cluster.runFor(5 * SECOND);
