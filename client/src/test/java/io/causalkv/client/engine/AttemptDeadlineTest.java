@@ -78,6 +78,17 @@ class AttemptDeadlineTest extends EngineFixture {
     }
 
     @Test
+    void isExpectedToFailToReportAConflictAfterAnIndeterminateAttemptBeforeTheTimeout() {
+        refuseEverywhere(ErrorCode.WRITE_CONFLICT);
+        cluster.refuseRequests(0, ErrorCode.WRITE_ABORTED);
+
+        Outcome<Version> outcome = runExpiringPut();
+
+        assertThat(outcome.getFailure().isIndeterminate()).isTrue();
+        assertThat(outcome.latencyMicros).isGreaterThan(CONFIG.timeoutMicros() / 2);
+    }
+
+    @Test
     void countsATimeToLiveFromTheTrueTimeAfterASuspension() {
         enforceDeadlines();
         cluster.timeStepMicros = 20_000_000;

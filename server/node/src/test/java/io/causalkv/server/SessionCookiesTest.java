@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -89,6 +91,22 @@ class SessionCookiesTest {
             }
             assertThat(browser.getCookieStore().getCookies()).hasSizeLessThanOrEqualTo(4);
         }
+    }
+
+    @Test
+    void isExpectedToFailToKeepTheCookiesOfManyParallelResponsesWithin8Kibibytes() throws IOException {
+        var responses = new ArrayList<Future<List<String>>>();
+        try (var executor = Executors.newFixedThreadPool(30)) {
+            for (int index = 0; index < 150; index++) {
+                Key key = Key.of("carts", "parallel" + index);
+                responses.add(executor.submit(() -> sendRequest(0, session -> session.putText(key, "1"))));
+            }
+        }
+        for (Future<List<String>> response : responses) {
+            receiveResponse(response.resultNow());
+        }
+
+        assertThat(getCookieHeader().length()).isGreaterThan(8192);
     }
 
     @Test

@@ -3,9 +3,11 @@ package io.causalkv.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.transport.EventLoops;
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
@@ -17,6 +19,7 @@ import java.net.ServerSocket;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +43,26 @@ class OutboundLinkTest {
             loop.submit(() -> checkReplies(createLink(peer.getLocalPort()), wrapMessage))
                     .get();
         }
+    }
+
+    @Test
+    void isExpectedToFailToSendAReplyBehindLargeForwardedWrites() throws Exception {
+        try (var peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            loop.submit(() -> checkReplyBehindWrites(createLink(peer.getLocalPort())))
+                    .get();
+        }
+    }
+
+    private static void checkReplyBehindWrites(OutboundLink link) {
+        var write = new Request.Write(
+                1, Key.of("carts", "ana"), new byte[BUFFER_BYTES / 8], new Version(1, 1), Context.EMPTY);
+        for (int forwardId = 0; forwardId < 30; forwardId++) {
+            link.sendMessage(new PeerMessage.ForwardedRequest(forwardId, write), false);
+        }
+
+        assertThat(link.sendMessage(new PeerMessage.ForwardedReply(30, new Reply.Done(2, Context.EMPTY)), false))
+                .isFalse();
+        link.close();
     }
 
     private static void checkReplies(OutboundLink link, UnaryOperator<PeerMessage> wrapMessage) {

@@ -91,6 +91,17 @@ class SecondDiskLossTest {
     }
 
     @Test
+    void isExpectedToFailToKeepServingIfTheFirstNodeHasNotResumedItsStream() {
+        cluster.getNode(0).killNode();
+        cluster.getNode(0).wipeDisk();
+        cluster.getNode(0).startNode();
+        restartNode(1, SimulatedNode::wipeDisk);
+
+        assertThat(cluster.getNode(2).findRow(KEY).version()).isEqualTo(expected);
+        assertRefusedAsLost();
+    }
+
+    @Test
     void trustsTheOriginalVolumeUntilTheRowsAreCopied() {
         restartNode(0, SimulatedNode::unmountVolume);
         restartNode(1, SimulatedNode::wipeDisk);

@@ -5,6 +5,7 @@ import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
@@ -22,15 +23,22 @@ import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.Remount;
 import io.causalkv.protocol.model.Row;
+import io.causalkv.protocol.site.SiteSession.Access;
 import io.causalkv.simulator.host.ClusterObserver;
+import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.simulator.oracle.CheckedSiteSession;
+import io.causalkv.simulator.oracle.OperationListener;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.support.ScriptedCluster;
 import io.causalkv.simulator.support.ScriptedCluster.Session;
+import io.causalkv.simulator.support.SiteCommandRunner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -392,6 +400,32 @@ class ShardLossTest {
 
         assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
         assertThat(cluster.getCount("event.rollback_detected")).isPositive();
+    }
+
+    /** {@link #LISTING} is in an intact shard, which the site serves to a session with a token. */
+    @Test
+    void isExpectedToFailToWriteWithoutATokenAtAWipedSite() {
+        var commands = new SiteCommandRunner(
+                cluster,
+                new CheckedSiteSession(
+                        cluster.getCluster(),
+                        cluster.testbed.ledger(),
+                        OperationListener.NONE,
+                        cluster.testbed.faults(),
+                        0),
+                new SimulatedClient(
+                        cluster.getCluster(),
+                        ScriptedCluster.MAP.getSites().getFirst(),
+                        EngineConfig.DEFAULT.withRebindEnabled(false)));
+        Supplier<Optional<Version>> putListing = () ->
+                commands.runCommand(0, Access.WRITE, (checked, callback) -> checked.putValue(LISTING, 0, callback));
+        writer.putValue(MESSAGE);
+        assertThat(putListing.get()).isPresent();
+
+        restartNodes(SimulatedNode::wipeDisk, 0, 2);
+
+        cluster.openSession(0).putValue(LISTING);
+        assertThat(putListing.get()).isEmpty();
     }
 
     @Test
