@@ -17,12 +17,13 @@ import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.support.TransactionCluster;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** An open bug in which a transaction is refused although all of its replicas run. */
+/** Open bugs in which a transaction is refused although enough of its replicas run. */
 @SuppressWarnings("FutureReturnValueIgnored") // Background requests are judged by their effects.
 class TransactionRefusalTest {
     private static final Key PRICE = createItemKey(0);
@@ -45,7 +46,23 @@ class TransactionRefusalTest {
         assertThat(replies)
                 .filteredOn(Reply.Failure.class::isInstance)
                 .hasSizeGreaterThan(4)
-                .allSatisfy(reply -> TransactionCluster.assertRefusal(reply, ErrorCode.WRITE_ABORTED));
+                .allSatisfy(reply -> TransactionCluster.assertRefusal(reply, ErrorCode.REPLICA_BEHIND));
+    }
+
+    /** Node 2 has no write of the key, but its heartbeats have raised the frontier. */
+    @Test
+    void isExpectedToFailToServeASessionThatIsPastBothSurvivors() {
+        cluster.injectFault(NodeAction.KILL, 10 * SECOND, 0, 1);
+        cluster.runFor(9 * SECOND);
+        Context frontier =
+                cluster.nodes.getNode(2).getProtocol().getDiagnostics().frontier();
+        cluster.injectFault(NodeAction.KILL, 60 * SECOND, 2);
+        cluster.injectFault(NodeAction.KILL, MILLISECOND, 3, 4, 5); // They forget the lists of its writes.
+        cluster.runFor(10 * SECOND);
+
+        Reply reply = cluster.sendRequest(0, new Request.Transact(0, Transaction.of(new Step.Add(PRICE, 1)), frontier));
+
+        TransactionCluster.assertRefusal(reply, ErrorCode.REPLICA_BEHIND);
     }
 
     private Request.Write createBatch() {
