@@ -195,6 +195,11 @@ abstract class Operation {
         return Long.MIN_VALUE;
     }
 
+    /** Returns whether {@code code} is reported only if no earlier attempt has failed. */
+    boolean isSecondaryCause(ErrorCode code) {
+        return code == ErrorCode.UNREACHABLE;
+    }
+
     /** Called before {@link #createRequest}. */
     void prepareAttempt(Attempt attempt) {}
 
@@ -335,7 +340,7 @@ abstract class Operation {
         boolean wasLatest = attempt == latestAttempt;
         unlinkAttempt(attempt);
         // A node's refusal explains more than a lost connection does, and an overload more than one replica's recovery.
-        boolean explainsLess = code == ErrorCode.UNREACHABLE
+        boolean explainsLess = isSecondaryCause(code)
                 || (code == ErrorCode.RECOVERING && lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED);
         if (lastFailure == null || (!explainsLess && !refusedPermanently)) {
             lastFailure = new Failure(code, describeNode(attempt.link) + ": " + message);

@@ -127,6 +127,12 @@ final class TransactionOperation extends Operation {
         return Math.max(failedAttemptEndMicros, hasAttemptInFlight() ? attemptEndMicros : Long.MIN_VALUE);
     }
 
+    /** The deadline of the last attempt is that of the call, which the earlier refusals have used up. */
+    @Override
+    boolean isSecondaryCause(ErrorCode code) {
+        return code == ErrorCode.DEADLINE_PASSED || super.isSecondaryCause(code);
+    }
+
     @Override
     void prepareAttempt(Attempt attempt) {
         if (transaction.isReadOnly() || !FeatureLevels.hasLevel6(dispatcher.getMap())) {

@@ -45,6 +45,14 @@ class AttemptDeadlineTest extends EngineFixture {
     }
 
     @Test
+    void reportsTheRefusalThatHasUsedUpTheTimeOfATransaction() {
+        refuseEverywhere(ErrorCode.DEADLINE_PASSED);
+        cluster.refuseRequests(0, ErrorCode.REPLICA_BEHIND);
+
+        assertThat(runTransaction(INCREMENT).getFailure().code()).isEqualTo(ErrorCode.REPLICA_BEHIND);
+    }
+
+    @Test
     void givesNoAttemptADeadlineAfterTheTimeoutOfItsCall() {
         restartEngine(CONFIG.withTimeoutMicros(500_000));
         refuseEverywhere(ErrorCode.WRITE_ABORTED);
