@@ -5,3 +5,11 @@
 - **Cause:** in each round, a member reports a batch in flight that would win at only one of the keys.
 - **Not attempted:** keeping the guard between rounds, so that later batches are refused instead. It would change the protocol.
 - **Test:** `TransactionRefusalTest.isExpectedToFailToCommitSeveralKeysBesideContinuousBatchesAndPuts`.
+
+## Two related causes
+
+The simulator found these at 354e3515. Neither needs a fault in the shard.
+
+- **Values that expire within the frontier's lag** (`LONG_OUTAGE` seed 40126). A transaction that replaces an expired value waits until the frontier has reached that expiry. If plain writes keep storing such values, each evaluation finds a later one.
+  Test: `TransactionExpiryTest.isExpectedToFailToRunATransactionOnAKeyWhoseValuesExpireWithinTheFrontiersLag`.
+- **Slow cycles** (`LONG_OUTAGE` seed 700067, `SLOW_NODES` seed 40228). A partition runs one cycle at a time, and a concurrent plain write of any key that a cycle has read repeats all of its transactions. With cycles of 0.4 to 1 s, the queue outlasts the wait of 2 s. It has no test of its own.

@@ -271,6 +271,42 @@ class TransactionExpiryTest {
         assertThat(cluster.getValue(2, FIELD, Context.EMPTY)).isEqualTo(isLeftOut ? "5" : null);
     }
 
+    /** See journal/bugs/plain_writes_starve_transaction.md. With a fix, the transaction is applied. */
+    @Test
+    @SuppressWarnings("FutureReturnValueIgnored") // The puts are judged by their effect.
+    void isExpectedToFailToRunATransactionOnAKeyWhoseValuesExpireWithinTheFrontiersLag() {
+        cluster.scheduleRepeating(20 * MILLISECOND, () -> {
+            var item = new WriteItem(FIELD, new Version(getTime(), 7), encodeText("5"), getTime() + 30 * MILLISECOND);
+            cluster.startRequest(1, new Request.Write(0, List.of(item), Context.EMPTY, false));
+        });
+        cluster.runFor(SECOND);
+
+        Reply reply =
+                cluster.sendTransaction(0, Transaction.of(new Step.Read(FIELD), new Step.Put(FIELD, encodeText("6"))));
+
+        TransactionCluster.assertRefusal(reply, ErrorCode.REPLICA_BEHIND);
+    }
+
+    /** See journal/bugs/unfinished_extension_refuses_expired_keys.md. With a fix, node 2 reports the key as absent. */
+    @Test
+    @SuppressWarnings("FutureReturnValueIgnored") // The leader fails before it answers.
+    void isExpectedToFailToShowTheExpiryOfAnotherKeyBesideAnUnfinishedExtension() {
+        long expiry = createExpiringField(false, 5 * SECOND);
+        Key otherKey = ScriptedCluster.getKeys(0).getLast();
+        writeItems(List.of(otherKey), "5", expiry + SECOND);
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, 2 * SECOND, 2);
+        cluster.startTransaction(0, createExtension(false));
+        cluster.runFor(100 * MILLISECOND);
+        cluster.injectFault(NodeAction.KILL, 60 * SECOND, 0);
+        cluster.runFor(20 * SECOND);
+
+        assertThat(cluster.getValue(1, otherKey, Context.EMPTY)).isNull();
+        TransactionCluster.assertRefusal(
+                cluster.sendRequest(2, new Request.Get(0, otherKey, Context.EMPTY, Request.ReadMode.LATEST, true)),
+                ErrorCode.REPLICA_BEHIND);
+    }
+
     /** The delays cover the time before and after the leader has detected the partition. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1200, 4000})

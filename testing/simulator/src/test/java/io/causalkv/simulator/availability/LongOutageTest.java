@@ -65,6 +65,25 @@ class LongOutageTest {
         }
     }
 
+    /** See journal/bugs/excluded_node_needs_arbiters.md. With a fix, node 0 takes the write, as it does without the exclusion. */
+    @Test
+    void isExpectedToFailToReadmitAMemberWhileTheArbitersAreDown() {
+        ClusterMap map = ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(1, 2, 3)), 3);
+        var nodes = map.getNodes().stream().filter(node -> node.siteId() < 4).toList();
+        var cluster = new TransactionCluster(
+                MapGenerator.assembleMap(Topology.fromMap(map), nodes, map.getShards()), SHORT_AGE_CONFIG);
+        cluster.injectFault(NodeAction.PAUSE, 10 * SECOND, 1);
+        cluster.runFor(9 * SECOND);
+        cluster.injectFault(
+                NodeAction.PAUSE,
+                OUTAGE_MICROS,
+                nodes.stream().mapToInt(node -> node.id()).filter(id -> id > 1).toArray());
+        cluster.runFor(10 * SECOND);
+
+        TransactionCluster.assertRefusal(
+                cluster.sendRequest(0, cluster.createWrite(KEY, "0")), ErrorCode.NOT_ENOUGH_REPLICAS);
+    }
+
     @Test
     void closesTheGapsOfUndecidedWritesAndTheirRanges() {
         var cluster = ScriptedCluster.startCluster(ScriptedCluster.MAP, SHORT_AGE_CONFIG);

@@ -13,6 +13,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.FeedRetention;
 import io.causalkv.core.map.Keyspace;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.transaction.Step;
@@ -169,6 +170,27 @@ class RepositoryRestoreTest {
         assertThat(cluster.getCount("event.divergence_repaired")).isZero();
     }
 
+    /** See journal/bugs/restore_end_beside_damage_reports_loss.md. With a fix, no range is lost. */
+    @Test
+    void isExpectedToFailToRepairTheOnlyReplicaThatHasPassedTheEndOfARestore() {
+        startCluster(6, 0);
+        cluster.openSession(0).putValue(OTHER_KEY);
+        SimulatedRestore restore = startRestore();
+        restore.setSuspended(true);
+        cluster.runFor(3 * SECOND);
+        // Nodes 1 and 2 miss the streams at the end of the restore, and then catch up from node 0.
+        dropMessages(PeerMessage.Append.class, 15 * SECOND, Scope.EVERYTHING);
+        dropMessages(PeerMessage.TransferChunk.class, 20 * SECOND, Scope.ofNodes(1, 2));
+        dropMessages(PeerMessage.TransferChunk.class, 10 * SECOND, Scope.ofNodes(0));
+        finishRestore(restore);
+        cluster.getNode(0).damageBlocks(LocatorRanges.FULL, cluster.getCluster().getClusterTimeMicros());
+        cluster.getNode(0).discoverDamage();
+        cluster.runFor(30 * SECOND);
+
+        assertThat(cluster.getNode(1).findRow(OTHER_KEY)).isNotNull();
+        assertThat(cluster.getCount("event.ranges_lost")).isPositive();
+    }
+
     @Test
     void expiresTheCursorsOfAllKeyspacesBelowLevel6() {
         startCluster(5, 3600);
@@ -289,6 +311,14 @@ class RepositoryRestoreTest {
                 cluster.getCluster(),
                 cluster.testbed.ledger(),
                 cluster.testbed.environment().random().splitSource());
+    }
+
+    private void dropMessages(Class<?> type, long durationMicros, Scope senders) {
+        cluster.injectFault(
+                Fault.LinkAction.dropMessages(senders, Fault.Direction.INBOUND).restrictToType(type),
+                durationMicros,
+                1,
+                2);
     }
 
     private SimulatedRestore startRestore() {
