@@ -7,11 +7,24 @@ const READ_NAMES = new Set(
   TTL PTTL EXPIRETIME PEXPIRETIME FEED PING ECHO TIME INFO SESSION MULTI EXEC`.split(/\s+/),
 );
 
+const PLAIN_WRITE_NAMES = new Set("SETEX PSETEX MSET DEL UNLINK HSET HMSET HDEL".split(" "));
+const TRANSACTION_OPTIONS = new Set("NX XX IFEQ GET KEEPTTL".split(" "));
+
 /** It exceeds the 1 KiB of a key together with its longest keyspace and home. */
 const MAX_KEY_BYTES = 2048;
 
 export function mayWrite(commands: Command[]): boolean {
   return commands.some((command) => !READ_NAMES.has(String(command[0]).toUpperCase()));
+}
+
+/** Returns whether a node would probably refuse to repeat the commands. The result affects only how long their reply is awaited. */
+export function mayBeTransaction(commands: Command[]): boolean {
+  return commands.some((command) => {
+    const name = String(command[0]).toUpperCase();
+    return name === "SET"
+      ? command.slice(3).some((option) => TRANSACTION_OPTIONS.has(String(option).toUpperCase()))
+      : !READ_NAMES.has(name) && !PLAIN_WRITE_NAMES.has(name);
+  });
 }
 
 /** Returns the names of the commands and their first key, which together determine what they can wait for at a node. */

@@ -26,6 +26,8 @@ export interface Call {
   readonly kind: string;
   readonly key: string;
   readonly deadline: number;
+  /** Until this time, `abandonCalls` keeps the call's connection. */
+  readonly minAbandonTime?: number;
   readonly typeMapping: TypeMapping | undefined;
 }
 
@@ -86,13 +88,19 @@ export class Pool {
     });
   }
 
-  /** Fails all calls. Later ones open new connections. */
-  closeConnections(): void {
+  /** Fails all calls, except those on a connection with a `minAbandonTime` above `now`. Later ones open new connections. */
+  abandonCalls(now: number): void {
     this.#rejectQueuedCalls(() => true, new CausalKvError("UNREACHABLE", "the client has left the node", true));
     this.#closeIdleConnections(this.#idleConnections.length);
-    for (const { connection } of this.#pipelines) {
-      connection.close();
+    for (const { connection, calls } of this.#pipelines) {
+      if ([...calls].every(({ call }) => (call.minAbandonTime ?? now) <= now)) {
+        connection.close();
+      }
     }
+  }
+
+  closeConnections(): void {
+    this.abandonCalls(Number.POSITIVE_INFINITY);
   }
 
   #dispatchCalls(): void {

@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { ErrorReply, type RedisArgument, type TypeMapping } from "redis";
-import { type Command, classifyCommands, listArguments, listPrepareArguments, mayWrite } from "./calls.js";
+import { type Command, classifyCommands, listArguments, listPrepareArguments, mayBeTransaction, mayWrite } from "./calls.js";
 import { awaitBefore } from "./deadlines.js";
 import { CausalKvError, convertError, createTimeoutError } from "./errors.js";
 import { type Node, PROBE_MILLISECONDS } from "./node.js";
@@ -77,7 +77,9 @@ export class Router {
         }
         const call = createCall("RUN", [...(isWrite ? ["AT", callTime] : []), ...(mayHaveRun ? ["REPEATED"] : []), ...callArguments]);
         isWriteSent = isWrite;
-        const [token, replies] = (await this.#sendCall(node, call)) as [RedisArgument, unknown[]];
+        // No other node would repeat a transaction, and a stopping node still answers it.
+        const minAbandonTime = !mayHaveRun && mayBeTransaction(commands) ? attemptTime + INDETERMINATE_MILLISECONDS : 0;
+        const [token, replies] = (await this.#sendCall(node, { ...call, minAbandonTime })) as [RedisArgument, unknown[]];
         const reply = replies.at(-1);
         if (!(reply instanceof ErrorReply)) {
           return { tokens: [String(token)], reply: counts ?? reply };
@@ -141,7 +143,7 @@ export class Router {
   /** Fails the calls at `node` if the client moves to another node, so that they are repeated there. */
   async #checkLateNode(node: Node): Promise<void> {
     if (node.getProbeAge() > LATE_REPLY_MILLISECONDS && !(await this.#isStillBound(node, this.createDeadline()))) {
-      node.pool.closeConnections();
+      node.pool.abandonCalls(performance.now());
     }
   }
 

@@ -117,6 +117,20 @@ test("a repeated write loses to a write between its attempts", async (context) =
   assert.equal(await readLatest(), "later");
 });
 
+test("a transaction is awaited at a node that fails its probes", async (context) => {
+  const { proxy, session, direct, key } = await createFixture(context);
+  await direct.redis.incr(key);
+  proxy.convertRequest = async (data) => {
+    if (data.includes("RUN") && data.includes("INCR")) {
+      proxy.convertRequest = async (laterData) => String(laterData).replace("TIME", "NONE");
+      await sleep(800);
+    }
+    return data;
+  };
+
+  assert.equal(await session.redis.incr(key), 2);
+});
+
 test("an unanswered transaction is indeterminate, and loses to a later write", async (context) => {
   const { proxy, session, direct, key, readLatest } = await createFixture(context);
   await assert.rejects(session.redis.getSet(key, "hold"), { isIndeterminate: true });

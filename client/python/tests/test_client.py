@@ -138,6 +138,18 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual(self.read_latest(), "later")
 
+    def test_awaits_transaction_at_node_that_fails_its_probes(self):
+        def delay_transaction(data):
+            if b"RUN" in data and b"INCR" in data:
+                self.proxy.convert_request = lambda later_data: later_data.replace(b"TIME", b"NONE")
+                time.sleep(0.8)
+            return data
+
+        self.direct.incr(self.key)
+        self.proxy.convert_request = delay_transaction
+
+        self.assertEqual(self.session.incr(self.key), 2)
+
     def test_repeated_write_returns_count_from_before_its_first_attempt(self):
         self.direct.hset(self.key, mapping={"hold": 1, "other": 1})
         self.direct.set(f"{self.key}-hold", 1)

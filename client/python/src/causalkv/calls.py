@@ -10,13 +10,31 @@ _READ_NAMES = frozenset(
     TTL PTTL EXPIRETIME PEXPIRETIME FEED PING ECHO TIME INFO SESSION MULTI EXEC""".split()
 )
 
+_PLAIN_WRITE_NAMES = frozenset("SETEX PSETEX MSET DEL UNLINK HSET HMSET HDEL".split())
+_TRANSACTION_OPTIONS = frozenset("NX XX IFEQ GET KEEPTTL".split())
+
 _MAX_KEY_BYTES = 2048
 """It exceeds the 1 KiB of a key together with its longest keyspace and home."""
 
 
 def may_write(commands: Sequence[Command]) -> bool:
-    names = (command[0].decode("latin-1") if isinstance(command[0], bytes) else str(command[0]) for command in commands)
-    return any(name.upper() not in _READ_NAMES for name in names)
+    return any(_to_keyword(command[0]) not in _READ_NAMES for command in commands)
+
+
+def may_be_transaction(commands: Sequence[Command]) -> bool:
+    """Returns whether a node would probably refuse to repeat the commands. The result affects only how long their reply is awaited."""
+    return any(not _is_plain(command) for command in commands)
+
+
+def _is_plain(command: Command) -> bool:
+    name = _to_keyword(command[0])
+    if name == "SET":
+        return _TRANSACTION_OPTIONS.isdisjoint(map(_to_keyword, command[3:]))
+    return name in _READ_NAMES or name in _PLAIN_WRITE_NAMES
+
+
+def _to_keyword(argument: Any) -> str:
+    return (argument.decode("latin-1") if isinstance(argument, bytes) else str(argument)).upper()
 
 
 def list_arguments(tokens: Sequence[str], commands: Sequence[Command]) -> list[Any]:

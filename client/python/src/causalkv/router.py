@@ -11,7 +11,7 @@ from typing import Any
 
 import redis
 
-from .calls import Command, list_arguments, list_prepare_arguments, may_write
+from .calls import Command, list_arguments, list_prepare_arguments, may_be_transaction, may_write
 from .errors import CausalKvError, convert_error
 from .node import LATE_REPLY_SECONDS, PROBE_SECONDS, Node
 
@@ -66,6 +66,9 @@ class Router:
                     # The write and the session depend on what was counted, at whichever node the write succeeds.
                     arguments = list_arguments(tokens if read_token is None else [read_token.decode()], commands)
                     attempt_time = time.monotonic()
+                    if may_be_transaction(commands):
+                        # No other node would repeat it, and a stopping node still answers it.
+                        check_late_reply = functools.partial(check_late_reply, min_abandon_time=attempt_time + _INDETERMINATE_SECONDS)
                 options = ["AT", call_time, *(["REPEATED"] if may_have_run else [])] if is_write else []
                 is_write_sent = is_write
                 token, replies = node.send_command(["SESSION", "RUN", *options, *arguments], check_late_reply)
@@ -108,10 +111,11 @@ class Router:
         if result.exception() is None and self._bound_node not in self._local_nodes:
             self._bound_node = result.result()
 
-    def _check_late_reply(self, node: Node, deadline: float) -> None:
+    def _check_late_reply(self, node: Node, deadline: float, min_abandon_time: float = -math.inf) -> None:
         if time.monotonic() >= deadline:
             raise self.create_timeout_error(was_sent=True)
-        if node.get_probe_age() > LATE_REPLY_SECONDS and not self._is_still_bound(node, deadline):
+        has_left_node = node.get_probe_age() > LATE_REPLY_SECONDS and not self._is_still_bound(node, deadline)
+        if has_left_node and time.monotonic() >= min_abandon_time:
             raise CausalKvError("UNREACHABLE", "the node has stopped answering", True, is_indeterminate=True)
 
     def _is_still_bound(self, node: Node, deadline: float) -> bool:
