@@ -9,6 +9,7 @@ import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.server.admin.AdminClient;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -54,12 +55,23 @@ class ImportDuringPauseTest {
                 holds.createHold("items", timestamp, timestamp, 1);
                 TestImports.importItem(origin, STRING_KEY, timestamp);
                 TestImports.importItem(origin, FIELD_KEY, timestamp);
+                // While site c has a cap, only a token makes its writes visible.
+                AdminClient admin = AdminClient.connect(origin);
+                TestClusters.waitUntil(() -> admin.fetchStatus()
+                                .diagnostics()
+                                .required("frontier")
+                                .required("cap_count")
+                                .asInt()
+                        == 0);
                 holds.waitUntilWritesAreVisible();
             }
 
-            // Site c may still lag, and then serve older values. While it has a cap, only a token makes its writes
-            // visible.
+            // Site c may still lag, and then serve older values.
             int readerPort = TestClusters.getPort(cluster, "a");
+            assertThat(List.of(
+                            TestClusters.runUntilSuccess(readerPort, "GET string"),
+                            TestClusters.runUntilSuccess(readerPort, "HKEYS hash")))
+                    .containsExactly("acknowledged", "[]");
             assertThat(List.of(
                             TestClusters.runUntilSuccess(readerPort, "SESSION IMPORT " + setToken, "GET string"),
                             TestClusters.runUntilSuccess(readerPort, "SESSION IMPORT " + deleteToken, "HKEYS hash")))

@@ -44,13 +44,15 @@ final class SimulatedChangeIndex {
         return entries.size();
     }
 
-    VersionStore.@Nullable ChangePage readPage(VersionStore.ChangeQuery query, boolean mayShorten) {
+    VersionStore.@Nullable ChangePage readPage(VersionStore.ChangeQuery query, Runnable onShortPage) {
         if (unindexedPosition > query.sincePosition()) {
             return null;
         }
-        long endOffset = mayShorten && random.drawChance(0.2)
-                ? Math.min(query.endOffset(), query.startOffset() + 5)
-                : query.endOffset();
+        long endOffset = query.endOffset();
+        if (random.drawChance(0.2) && endOffset > query.startOffset() + 5) {
+            endOffset = query.startOffset() + 5;
+            onShortPage.run();
+        }
         var changes = new ArrayList<VersionStore.IndexedChange>();
         long offset = query.startOffset();
         for (; offset < endOffset && changes.size() < query.limit(); offset++) {

@@ -337,6 +337,26 @@ final class ImportedHashTest {
         assertHash(Versioned.NO_EXPIRY, "later");
     }
 
+    /** V4: results exceed the import's versions only once every replica has a checkpoint that is 30 s above them. */
+    @Test
+    void acceptsExpireOfRefusedHashOneMinuteAfterImportsStart() {
+        startFourReplicas();
+        startImport();
+        importField("imported");
+        hash.cluster.runFor(SECOND);
+        replaceFieldAndCrashHolders();
+        hash.cluster.runFor(15 * SECOND);
+        assertConflict(createHeader(getTime() + LONG_TIME_TO_LIVE_MICROS));
+        Transaction change =
+                Transaction.of(new Step.ExpirePartition(KEY, new Expiration(LONG_TIME_TO_LIVE_MICROS, true), true));
+        assertRefusal(hash.cluster.sendTransaction(0, change), ErrorCode.VERSION_EXPIRED);
+
+        hash.cluster.runFor(hold.maxTimestamp() + 60 * SECOND - getTime());
+
+        assertThat(hash.cluster.runTransaction(0, change).getLastResult().number())
+                .isPositive();
+    }
+
     @Test
     void setsExpiryWhileOneReplicaIsDown() {
         startFourReplicas();
@@ -565,12 +585,7 @@ final class ImportedHashTest {
     }
 
     private void importExpiry(long expiry) {
-        Request.Write header = createHeader(expiry);
-        // The command repeats a header whose origin has yet to receive the fields.
-        if (!(hash.cluster.sendRequest(2, header) instanceof Reply.Done)) {
-            hash.cluster.runFor(SECOND);
-            hash.cluster.sendWrite(2, header);
-        }
+        hash.cluster.sendWrite(2, createHeader(expiry));
         hash.cluster.sendWrite(2, createItem(PartitionHeader.createTimerKey(KEY), new byte[0], expiry));
     }
 

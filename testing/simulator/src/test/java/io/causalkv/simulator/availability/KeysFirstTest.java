@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,11 +88,18 @@ final class KeysFirstTest {
         Version version = cluster.openSession(0).putValue(CHANGED_KEY);
         cluster.runFor(4 * SECOND);
 
-        // Any other read of a deferred partition is refused if the store's cache lacks the row, which the simulator
-        // draws.
-        assertThat(cluster.sendGet(2, CHANGED_KEY, cluster.getDiagnostics(2).frontier(), Request.ReadMode.LATEST))
-                .isInstanceOfSatisfying(
-                        Reply.Value.class, value -> assertThat(value.version()).isEqualTo(version));
+        Context frontier = cluster.getDiagnostics(2).frontier();
+        var ordinaryRead = new Request.Get(0, CHANGED_KEY, frontier, Request.ReadMode.LATEST, false);
+        // Such a read of a deferred partition is refused if the store's cache lacks the row, which the simulator draws.
+        assertThat(Stream.generate(() -> cluster.sendRequest(2, ordinaryRead))
+                        .limit(20)
+                        .filter(reply -> !(reply instanceof Reply.Failure failure
+                                && failure.message().contains("has yet to copy the key's partition")))
+                        .toList())
+                .isNotEmpty()
+                .allSatisfy(reply -> assertThat(((Reply.Value) reply).version()).isEqualTo(version));
+        assertThat(((Reply.Value) cluster.sendGet(2, CHANGED_KEY, frontier, Request.ReadMode.LATEST)).version())
+                .isEqualTo(version);
     }
 
     @Test

@@ -200,12 +200,18 @@ final class ScanBoundsTest {
         settleWrites(otherKeys, false);
 
         List<Reply> replies = sendRequests(List.of(createRangeRead(Context.EMPTY, 1)));
-        // A read of two pages counts as a large one.
-        cluster.getNode(0).disableShortPages();
-        Reply otherReply = cluster.sendRequest(
-                0,
-                new Request.Scan(
-                        0, new KeyRange(otherStart, null), 1, Context.EMPTY, true, false, Request.Scan.NEW_SNAPSHOT));
+        var otherRead = new Request.Scan(
+                0, new KeyRange(otherStart, null), 1, Context.EMPTY, true, false, Request.Scan.NEW_SNAPSHOT);
+        Reply otherReply;
+        long shortPageCount;
+        // The reserved pool of this configuration admits no second page, which a read needs if the store cuts its first
+        // one short.
+        do {
+            shortPageCount = cluster.getCount("store.short_pages");
+            otherReply = cluster.sendRequest(0, otherRead);
+        } while (cluster.getCount("store.short_pages") > shortPageCount
+                && otherReply instanceof Reply.Failure failure
+                && failure.code() == ErrorCode.OVERLOADED);
 
         assertThat(getPage(otherReply).nextSortKey())
                 .isEqualTo(otherKeys.getLast().getSortKey());

@@ -103,11 +103,7 @@ class FeedTest {
         }
 
         for (int nodeId = 0; nodeId < 3; nodeId++) {
-            // Each short page of the index would use up one of the spare reads.
-            cluster.getCluster().getNodes().stream()
-                    .filter(SimulatedNode::isRunning)
-                    .forEach(SimulatedNode::disableShortPages);
-            IntStream.range(0, 14).forEach(_ -> readPage());
+            IntStream.range(0, 14).forEach(_ -> readUntilFullIndexPage());
             cluster.injectFault(Fault.NodeAction.KILL, 5 * SECOND, nodeId);
             cluster.runFor(3 * SECOND);
         }
@@ -331,6 +327,17 @@ class FeedTest {
         for (int count = 0; !readPage().isCaughtUp(); count++) {
             assertThat(count).isLessThan(100);
         }
+    }
+
+    /** A read that the store has cut short yields at most 5 changes, so it does not count. */
+    private void readUntilFullIndexPage() {
+        long shortPageCount;
+        FeedPage page;
+        do {
+            shortPageCount = cluster.getCount("store.short_change_pages");
+            page = readPage();
+        } while (cluster.getCount("store.short_change_pages") > shortPageCount
+                && page.changes().size() <= 5);
     }
 
     private FeedPage readPage() {
