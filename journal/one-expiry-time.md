@@ -39,7 +39,7 @@ A member that lacks an extension reports the old expiry, and cannot tell that ca
 | **an extension needs the votes of all members, except one that the frontier has left out** | Chosen, with the statuses for a member that returns while the decision is open |
 
 A member that the frontier has left out learns so from that frontier, and counts it only as far as it has the writes (E1). That fails if it is in another live half, whose frontier caps this one's streams.
-The leader therefore refuses an extension while that member and the silent sites include a quorum of the failure groups. With four groups, that is any outage of two: each pair can run a frontier, so the leader cannot tell it from a partition. A decision names its voters, so the next leader drops one that such a voter lacks.
+The leader therefore refuses an extension while that member and the mostly silent sites include a quorum of the failure groups. With four groups, that is any outage of two: each pair can run a frontier, so the leader cannot tell it from a partition. A decision names its voters, so the next leader drops one that such a voter lacks.
 A member whose time has reached the old expiry gives no clean vote, because it may have reported that expiry.
 
 `RaceSeedTest` found four gaps in the first versions of this rule:
@@ -51,7 +51,18 @@ A member whose time has reached the old expiry gives no clean vote, because it m
 | it had withdrawn the decision as its leader, and the other half recovered it | a placeholder, which nobody can validate, stays in the register until the withdrawal is chosen |
 | it had the committed result, which a cap hid | a read also checks the unsettled results from before the expiry |
 
+The leader first counted only the sites that were wholly silent. One node of a site suffices for a half's quorum, so a member in a half of parts of sites reported the old expiry
+(`revivesNoValueThatAHalfOfPartsOfSitesHasReportedAsExpired`). Counting every silent node failed the first seed of `ROUTINE_FAILURES`, where single nodes are dead in several groups.
+The halves now share the refusal. The leader counts the sites of which most nodes are silent. A member whose peers all have caps, and whose half has no quorum of mostly running sites, refuses to report the expiries above those caps.
+
 ## What remains
 
-- An omitted member can still miss an extension if it is in a half that consists of parts of sites which also have nodes in the leader's half. Counting such sites would refuse extensions whenever three groups each have one dead node.
-  So it can if the leader fails during the round, just as a partition into halves begins. Both are reasoned, and have no test.
+A member has caught up after a restart or a pause, and the frontier still leaves it out. The leader proposes an extension without it just as a partition into halves begins, and fails.
+The next leader commits the decision, and the member reports the old expiry in the other half (`isExpectedToFailToKeepAnExpiryWhoseExtensionIsRecoveredInAnotherHalf`).
+In a sweep of the partition's start in steps of 25 ms, it happened in about 300 ms after a restart and 175 ms after a pause.
+
+| option | why it is not built |
+| --- | --- |
+| the next leader drops the decision | The first may have waited for the frontier, and appended the result |
+| it waits until the extension is safe | After the heal it cannot tell whether the member has reported the expiry |
+| a second round records that the wait has ended, and a decision without it is dropped | It should work, on paper. It changes the register's format and the recovery of decisions |

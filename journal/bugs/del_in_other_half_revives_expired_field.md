@@ -10,5 +10,6 @@
   undecided or hidden. The restarted origin aborts a `DEL` that a fence has passed (`UndecidedImports`), and nobody resubmits it.
 - **A wrong guess:** that the origin may resume once a member has answered without a promise. The fence formed afterwards, so it waits until a member holds the `DEL`.
 - **Cost of that:** such fields are refused for the first 3 s of an outage, and for all of it if no fence forms. An origin with an undecided `DEL` of a hash that has a header is not ready until all members have answered, if it was fenced.
-- **What remains:** that origin does not wait if it lacks the header, as after a concurrent `EXPIRE`. It is reasoned, and has no test.
+- **Third fix:** that origin did not wait if it lacked the header. An `EXPIRE` at any time of its outage has a version below the `DEL`, so a restart beside a second outage revived the field.
+  It now looks for the header only once it has the writes that the answering members had. That delays its stream by its catch-up, if it has such a `DEL` and a member is down (`keepsFieldExpiredAfterUnacknowledgedDeletionOfOriginThatLacksHeader`).
 - **Tests:** `PartitionMaskReadTest.reportsNoExpiryThatDeletionOfTwoUnreachableReplicasMayEnd` and the tests `keepsFieldExpiredAfterUnacknowledgedDeletionOfCrashedOrigin` and `revivesNoFieldThatExpiresSoonAfterCrashOfDeletionsOrigin` there.

@@ -10,6 +10,8 @@
 - **Cost:** The import also refuses the expiry of a hash whose fields were all rewritten and none deleted. It writes each header twice, two waits for the frontier apart:
   40,000 such hashes took 41.5 s in place of 26.8 s (one run each, three nodes on a busy host).
 - **On node processes:** sessions emptied about 1,900 hashes during an import. Before, 357 new fields had the expiry; afterwards none, and the import listed 773 hashes (one run each).
+- **`VERSION_EXPIRED` for `EXPIRE` on such a hash,** 25 s after a restart, was rule V4: a result must exceed the import's versions, so all replicas need a checkpoint that is 30 s above them.
+  In the simulator the refusal ended 36 to 41 s after the import's start (`ImportedHashTest.acceptsExpireOfRefusedHashOneMinuteAfterImportsStart`).
 
 ## An expiry that passed before its confirmation
 

@@ -18,7 +18,7 @@
 | carry the notices in the gap table (on paper) | The origin would not know that a third node has logged one |
 | notices of 3 s, and acknowledgments that are dropped meanwhile | A notice could lapse between two statuses of a laggard, and a dropped acknowledgment is repeated only by the next. They are now renewed early, and kept |
 
-The notices change the history of every simulated seed. Four scripted tests then failed by a race of their own, which is removed: `ImportedHashTest` twice, and `ScanBoundsTest` and `FeedTest` through the simulated store's random short pages.
+The notices change the history of every simulated seed. Four scripted tests then failed by a race of their own, which is removed: `ImportedHashTest` twice, and `ScanBoundsTest` and `FeedTest` through the simulated store's random short pages, which those two now count.
 `ReturningWitnessTest` fails for 3 of 20 seeds with and without notices. `LaggardTest.commitsWritesWhileALaggardAndItsOnlyPeerCatchUp`, at 1,300 ms after a reboot, fails for 3 of 20 without and 5 or 6 of 20 with them.
 In the traced failure the wait for the notice was 43 ms, and the catch-up from the laggard took over 4 s. Both pass for their own seeds.
 

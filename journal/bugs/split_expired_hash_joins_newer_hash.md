@@ -7,4 +7,4 @@
 - **Fix:** An export has the expiry in each field's line (`ExportWriter`), so every part skips the hash.
 - **Tests:** `ImportInputTest.omitsFieldsOfExpiredHashWhoseHeaderIsInAnotherPart`, `ExportWriterTest`.
 - **Cost:** 48 bytes a line, which the command line of 0.4.0 rejects. An export makes one more pass if a hash with an expiry exceeds 16 MiB.
-- **Not fixable for exports of 0.4.0:** their part with the fields equals one of a permanent hash. The part that begins with the expired hash is refused, so the import does not succeed.
+- **Not fixable for exports of 0.4.0:** their part with the fields equals one of a permanent hash. The part that begins with the expired hash is refused, so the import does not succeed (`ImportInputTest.isExpectedToFailToOmitFieldsOfExpiredHashInSplitExportOfRelease040`).

@@ -2,19 +2,15 @@ package io.causalkv.protocol.consensus;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.NodeSet;
-import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
-import io.causalkv.core.map.Node;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.model.VoterSet;
 import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.request.Refusal;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the members whose clean votes a decision needs. Two kinds of decision need more than any quorum: see V6 and E9. */
@@ -128,18 +124,14 @@ public final class VoterSelector {
                 || (!frontier.getReportingNodes().contains(peer.nodeId()) && !mayBeInOtherHalf(peer.nodeId()));
     }
 
-    /** Returns whether {@code peerId} and the silent sites are enough for a frontier of their own, which never leaves that member out. */
+    /**
+     * Returns whether {@code peerId} and the mostly silent sites are enough for a frontier of their own, which never leaves that member out.
+     * In a half with smaller parts of sites, the member reports no new expiry.
+     */
     private boolean mayBeInOtherHalf(int peerId) {
-        ClusterMap map = node.getMap();
         NodeSet runningIds = frontier.getRunningNodes();
-        var runningSiteIds = new BitSet();
-        map.getNodes().stream()
-                .filter(other -> runningIds.contains(other.id()))
-                .forEach(other -> runningSiteIds.set(other.siteId()));
-        IntStream silentIds = map.getNodes().stream()
-                .filter(other -> !runningSiteIds.get(other.siteId()))
-                .mapToInt(Node::id);
-        return GroupQuorum.createForCluster(map).isMetBy(IntStream.concat(IntStream.of(peerId), silentIds));
+        return GroupQuorum.createForCluster(node.getMap())
+                .isMetBySiteMajorities(peerId, id -> !runningIds.contains(id));
     }
 
     private static VoterSet requireAll(NodeSet nodeIds) {

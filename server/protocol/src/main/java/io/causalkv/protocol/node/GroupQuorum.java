@@ -6,8 +6,10 @@ import io.causalkv.core.map.LeaseGrantorTerm;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -49,6 +51,19 @@ public final class GroupQuorum {
 
     public boolean isMetBy(IntStream nodeIds) {
         return countIndependentSites(nodeIds, requiredCount) >= requiredCount;
+    }
+
+    /**
+     * Returns whether the quorum is met by the site of {@code nodeId}, and those of which {@code filter} accepts most nodes. Unlike {@link
+     * #isMetBy}, two sides of a partition agree on it: most nodes of a site that run on one side are silent on the other.
+     */
+    public boolean isMetBySiteMajorities(int nodeId, IntPredicate filter) {
+        var marginsBySiteId = new HashMap<Integer, Integer>();
+        map.getNodes()
+                .forEach(node -> marginsBySiteId.merge(node.siteId(), filter.test(node.id()) ? 1 : -1, Integer::sum));
+        return isMetBy(map.getNodes().stream()
+                .filter(node -> node.id() == nodeId || marginsBySiteId.getOrDefault(node.siteId(), 0) > 0)
+                .mapToInt(Node::id));
     }
 
     /**

@@ -328,6 +328,62 @@ class TransactionExpiryTest {
         cluster.assertValueEverywhere(FIELD, null);
     }
 
+    /** Each of the six sites has three nodes. The half of node 2 has one or two nodes of each of three sites. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revivesNoValueThatAHalfOfPartsOfSitesHasReportedAsExpired(boolean hasMostNodes) {
+        List<List<Integer>> replicaSets =
+                List.of(List.of(0, 1, 2), List.of(3, 4, 5), List.of(6, 7, 8), List.of(9, 10, 11));
+        cluster = new TransactionCluster(ScriptedCluster.createMap(replicaSets, 3), ProtocolConfig.DEFAULT);
+        long expiry = createExpiringField(false, 12 * SECOND);
+        cluster.runFor(SECOND);
+        Set<Integer> otherHalf = hasMostNodes ? Set.of(2, 4, 5, 8, 10, 11) : Set.of(2, 4, 5);
+        cluster.setDropFilter(
+                (senderId, receiverId, _) -> otherHalf.contains(senderId) != otherHalf.contains(receiverId));
+        cluster.runFor(5 * SECOND);
+
+        Reply extension = cluster.sendTransaction(0, createExtension(false));
+        runUntilTime(expiry + SECOND);
+        Reply read = cluster.sendRequest(2, new Request.Get(0, FIELD, Context.EMPTY, Request.ReadMode.LATEST, true));
+        cluster.setDropFilter((_, _, _) -> false);
+        cluster.runFor(8 * SECOND);
+
+        if (hasMostNodes) {
+            assertThat(((Reply.Value) read).value()).isNull();
+            TransactionCluster.assertRefusal(extension, ErrorCode.NOT_ENOUGH_REPLICAS);
+        } else {
+            TransactionCluster.assertRefusal(read, ErrorCode.REPLICA_BEHIND);
+        }
+        cluster.assertValueEverywhere(FIELD, hasMostNodes ? null : "5");
+    }
+
+    /**
+     * A known issue. Node 2 has caught up after a restart, and the frontier still leaves it out. With a fix, it does not report the expiry, or
+     * the field stays expired.
+     */
+    @Test
+    @SuppressWarnings("FutureReturnValueIgnored") // The leader fails before it answers.
+    void isExpectedToFailToKeepAnExpiryWhoseExtensionIsRecoveredInAnotherHalf() {
+        long expiry = createExpiringField(false, 16 * SECOND);
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.KILL, 5 * SECOND, 2);
+        cluster.runFor(5500 * MILLISECOND);
+        Set<Integer> otherHalf = Set.of(2, 4, 5);
+        cluster.setDropFilter(
+                (senderId, receiverId, _) -> otherHalf.contains(senderId) != otherHalf.contains(receiverId));
+        cluster.startTransaction(0, createExtension(false));
+        cluster.runFor(100 * MILLISECOND);
+        cluster.injectFault(NodeAction.KILL, 100 * MILLISECOND, 0);
+
+        runUntilTime(expiry + SECOND);
+        Reply reply = cluster.sendRequest(2, new Request.Get(0, FIELD, Context.EMPTY, Request.ReadMode.LATEST, true));
+        cluster.setDropFilter((_, _, _) -> false);
+        cluster.runFor(8 * SECOND);
+
+        assertThat(((Reply.Value) reply).value()).isNull();
+        cluster.assertValueEverywhere(FIELD, "5");
+    }
+
     @Test
     void refusesAnExtensionAtOnceInALastingPartition() {
         createExpiringField(false, 60 * SECOND);

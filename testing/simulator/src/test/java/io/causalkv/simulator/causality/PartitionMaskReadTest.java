@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.PartitionTombstoneKeys;
@@ -248,6 +249,35 @@ final class PartitionMaskReadTest {
         }
         hash.cluster.runFor(20 * SECOND);
         assertThat(hash.readHash(2, context)).isEmpty();
+        hash.putFields(0, context, "new");
+    }
+
+    /** A second member is down at the restart of the origin. Without an expiry, the origin does not wait for it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsFieldExpiredAfterUnacknowledgedDeletionOfOriginThatLacksHeader(boolean setsExpiry) {
+        hash = new HashCluster(new TransactionCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2, 3), List.of(1, 3, 4))), ProtocolConfig.DEFAULT));
+        hash.putFields(1, Context.EMPTY, "earlier");
+        hash.cluster.runFor(SECOND);
+        crashOriginOfDeletion(15 * SECOND);
+        hash.cluster.runFor(5 * SECOND);
+        if (setsExpiry) {
+            hash.cluster.runTransaction(
+                    1, Transaction.of(new Step.ExpirePartition(KEY, new Expiration(3 * SECOND, true), true)));
+        }
+        Context context = hash.putFields(2, Context.EMPTY, "later");
+        hash.cluster.runFor(6 * SECOND);
+        assertThat(hash.readHash(2, context).contains("later")).isNotEqualTo(setsExpiry);
+
+        hash.cluster.injectFault(Fault.NodeAction.KILL, 20 * SECOND, 3);
+        hash.cluster.runFor(15 * SECOND);
+        if (!setsExpiry) {
+            hash.putFields(0, context, "new");
+        }
+        hash.cluster.runFor(15 * SECOND);
+
+        assertThat(hash.readHash(2, context).contains("later")).isNotEqualTo(setsExpiry);
         hash.putFields(0, context, "new");
     }
 
