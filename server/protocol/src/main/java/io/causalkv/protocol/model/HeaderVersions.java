@@ -47,7 +47,7 @@ public record HeaderVersions(PurgeHold hold) {
         return hold.maxTimestamp() - LINE_TIMESTAMP_COUNT;
     }
 
-    private boolean isRestore() {
+    public boolean isRestore() {
         return hold.minTimestamp() == hold.maxTimestamp();
     }
 

@@ -381,11 +381,13 @@ public final class ImportedHashes {
                     && (version.isResult() || !node.state().getHolds().admitsVersion(version));
         }
 
+        /** The fields of a restore keep their ids, and its cluster had none before. */
         private boolean isImportedField(Reply.Item field) {
             return hold.includesVersion(field.version())
                     && !field.version().isResult()
-                    && ImportedVersions.isImportedVersion(
-                            field.version(), key.withSortKey(field.sortKey()), field.value(), field.expiry());
+                    && (versions.isRestore()
+                            || ImportedVersions.isImportedVersion(
+                                    field.version(), key.withSortKey(field.sortKey()), field.value(), field.expiry()));
         }
 
         private static boolean isCoveredByExpiry(Reply.Item field, PartitionMask mask) {

@@ -177,6 +177,22 @@ final class ImportedHashTest {
         assertHash(Versioned.NO_EXPIRY, "later");
     }
 
+    /** The versions of a restore have one timestamp, and the ids of the backup. */
+    @Test
+    void expiredHeaderOfRestoreMasksItsFields() {
+        long passedExpiry = getTime() - SECOND;
+        changeHold(PurgeHold.createActive("backup", "", getTime(), getTime(), 1));
+        hash.cluster.runFor(4 * SECOND);
+        var version = new Version(hold.maxTimestamp(), 7);
+        hash.cluster.sendWrite(1, new Request.Write(0, toField("restored"), new byte[1], version, Context.EMPTY));
+        hash.putFields(1, Context.EMPTY, "later");
+        hash.cluster.runFor(SECOND);
+
+        importExpiry(passedExpiry);
+
+        assertHash(Versioned.NO_EXPIRY, "later");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesFieldOfHashWhoseImportedExpiryHasEndedUntilUserDecides(boolean persists) {
