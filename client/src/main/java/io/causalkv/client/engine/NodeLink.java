@@ -204,12 +204,16 @@ final class NodeLink {
                 Math.max(medianDelay.getExcessMicros(), concurrency.getStandingDelayMicros()));
     }
 
-    /** Returns the cost of using this node now. Measured round trips are left out, so that noise changes no route. */
+    /** Returns the cost of using this node now. A measured round trip counts only if the map states none, so that noise changes no route. */
     long computeCost(Site boundSite, long nowMicros) {
+        long statedMicros = boundSite.id() == clientSiteId
+                ? mapRoundTripMicros
+                : boundSite.roundTripMicros().get(node.siteId());
+        boolean isUnstated = statedMicros == 0
+                && node.siteId() != boundSite.id()
+                && getRoundTripMicros() > MedianDelay.TOLERANCE_MICROS;
         // The own site wins a tie, which sites with no stated round trip would otherwise all resolve to one node.
-        return (boundSite.id() == clientSiteId
-                        ? mapRoundTripMicros
-                        : boundSite.roundTripMicros().get(node.siteId()))
+        return (isUnstated ? getRoundTripMicros() : statedMicros)
                 + getDelayMicros()
                 + (node.siteId() == boundSite.id() ? 0 : 1)
                 + (usesGateway() ? GATEWAY_PENALTY_MICROS : 0)

@@ -41,6 +41,34 @@ class RoutingTest extends EngineFixture {
         assertThat(cluster.listReceivers(Request.Get.class)).containsExactly(2);
     }
 
+    /** The sites are 60 ms apart, so every write is later than the map implies. */
+    @Test
+    void keepsReadingLocallyAmongWritesIfTheMapStatesNoRoundTrips() {
+        cluster.map = FakeCluster.createMapWithSpacing(0, 0, 0, 1, 2);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            FakeCluster.FakeNode node = cluster.nodes.get(nodeId);
+            long roundTripMicros = nodeId == 0 ? 0 : 60_000;
+            node.interceptor = request -> {
+                node.extraDelayMicros = roundTripMicros + (request instanceof Request.Write ? 60_000 : 0);
+                return null;
+            };
+        }
+        restartEngine(CONFIG);
+
+        for (int index = 0; index < 200; index++) {
+            for (int count = 0; count < 10; count++) {
+                engine.putValue(new SessionState(), KEY, VALUE, new Outcome<>());
+            }
+            cluster.runFor(10_000);
+            runGet().getResult();
+        }
+
+        assertThat(cluster.listReceivers(Request.Get.class))
+                .as("the reads before the other round trips are measured")
+                .filteredOn(nodeId -> nodeId != 0)
+                .hasSizeLessThan(5);
+    }
+
     @Test
     void skipsReplicasThatAreNotLive() {
         cluster.liveNodes = NodeSet.of(0, 1, 3);
