@@ -330,6 +330,13 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual({request.count(b".") for request in requests if b"MGET" in request}, {0})
 
+    def test_leaves_silent_node_during_handshake_within_short_timeout(self):
+        client = self.enterContext(Client([self.proxy.url], URLS[1:], timeout=1.9, client_name="handshake"))
+        client._router._bound_node = client._router.nodes[0].start_probe().result.result()
+        self.proxy.is_silent = True
+
+        self.assertIsNone(client.open_session().get(self.key))
+
     def test_all_calls_of_command_share_its_timeout(self):
         client = self.enterContext(Client([self.proxy.url], timeout=2))
         session = client.open_session(".".join(f"corrupt{index}" for index in range(5)), discard_invalid_tokens=True)

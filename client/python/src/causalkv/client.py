@@ -26,8 +26,8 @@ class Client:
             raise ValueError("urls and fallback_urls must be lists of URLs, and urls must not be empty")
         if not 0 < timeout <= _MAX_TIMEOUT_SECONDS:
             raise ValueError(f"timeout={timeout} is outside (0, {_MAX_TIMEOUT_SECONDS}] seconds")
-        local_nodes = [Node(url, connection_options) for url in urls]
-        self._router = Router(local_nodes, [Node(url, connection_options) for url in fallback_urls], timeout)
+        local_nodes = [Node(url, connection_options, timeout) for url in urls]
+        self._router = Router(local_nodes, [Node(url, connection_options, timeout) for url in fallback_urls], timeout)
         self._template: "redis.Redis[Any]" = redis.Redis(connection_pool=local_nodes[0].pool)
         self._encoder = local_nodes[0].encoder
 

@@ -28,8 +28,6 @@ _MIN_MICROS_PER_SECOND = 999_000
 _SEND_CHUNK_BYTES = 1 << 16
 """The socket's timeout limits a whole sendall, however steadily it proceeds."""
 
-_DEFAULT_OPTIONS = {"socket_timeout": SOCKET_TIMEOUT_SECONDS, "socket_connect_timeout": SOCKET_TIMEOUT_SECONDS, "max_connections": 2**31}
-
 _BORROW_ARGUMENTS = ("SESSION",) if redis.VERSION < (5, 3) else ()
 """ConnectionPool.get_connection requires a command's name before redis-py 5.3, and warns of one since."""
 
@@ -43,9 +41,11 @@ class Probe:
 class Node:
     """Thread-safe. Its methods raise CausalKvError."""
 
-    def __init__(self, url: str, options: dict[str, Any]) -> None:
+    def __init__(self, url: str, options: dict[str, Any], command_timeout: float) -> None:
         self._url = url
-        self._options = {**_DEFAULT_OPTIONS, **options}
+        # redis-py blocks in a handshake, so the socket's timeout must leave time for another node.
+        timeout = min(SOCKET_TIMEOUT_SECONDS, max(PROBE_SECONDS, command_timeout / 4))
+        self._options = {"socket_timeout": timeout, "socket_connect_timeout": timeout, "max_connections": 2**31, **options}
         self.last_probe_error = "no reply"
         self._sample = (-math.inf, 0)
         self._probe: Probe | None = None
