@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** The unsettled writes that one replica adds to a cut, and the coverage that they have together with its store. */
 record CutSnapshot(List<Row> rows, ShardCoverage coverage) {
@@ -45,7 +46,11 @@ record CutSnapshot(List<Row> rows, ShardCoverage coverage) {
                     .reduce(StreamGap.lowerToGapStart(readablePosition, stream.getGaps()), Math::min);
             int joinEpoch = Objects.requireNonNull(replica.getShard().findMember(origin))
                     .joinEpoch();
-            streams.add(new StreamCoverage(origin, joinEpoch, gaplessPosition));
+            long maxGapEnd = LongStream.concat(
+                            ranges.stream().mapToLong(GapTable.Range::end),
+                            stream.getGaps().stream().mapToLong(StreamGap::end))
+                    .reduce(0, Math::max);
+            streams.add(new StreamCoverage(origin, joinEpoch, gaplessPosition, maxGapEnd));
             // A settled row from an image's lost period has no dot for its dependencies, only limits.
             long maxLimit = ranges.stream()
                     .filter(GapTable.Range::rolledBack)

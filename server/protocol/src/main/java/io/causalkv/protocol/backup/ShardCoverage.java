@@ -5,6 +5,7 @@ import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.Member;
 import java.util.List;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes of one shard that a backup has after a cut. With all members up, that is every write up to the cut.
@@ -15,8 +16,17 @@ import java.util.OptionalInt;
  */
 public record ShardCoverage(
         int epoch, List<StreamCoverage> streams, List<LimitBound> limitBounds, List<Dot> exportedDots) {
-    /** The backup has every committed write of the stream up to {@code gaplessPosition}. */
-    public record StreamCoverage(int origin, int joinEpoch, long gaplessPosition) {}
+    /**
+     * The backup has every committed write of the stream up to {@code gaplessPosition}, and from {@code maxGapEnd} up to the
+     * origin's {@link LimitBound}.
+     *
+     * @param maxGapEnd the end of the last open gap, or 0. Null from a node of release 0.4.0
+     */
+    public record StreamCoverage(
+            int origin,
+            int joinEpoch,
+            long gaplessPosition,
+            @Nullable Long maxGapEnd) {}
 
     /** A context whose limit for {@code origin} is above {@code position} may cover a write that the backup lacks. */
     public record LimitBound(int origin, long position) {}
@@ -33,10 +43,21 @@ public record ShardCoverage(
     boolean coversDot(Dot dot) {
         return streams.stream()
                         .noneMatch(stream -> stream.origin == dot.origin() && stream.gaplessPosition < dot.position())
-                || (!dot.isShardDot()
-                        && exportedDots.stream()
-                                .anyMatch(exported ->
-                                        exported.origin() == dot.origin() && exported.position() == dot.position()));
+                || (!dot.isShardDot() && (coversAboveGaps(dot) || isExported(dot)));
+    }
+
+    private boolean coversAboveGaps(Dot dot) {
+        return streams.stream()
+                        .anyMatch(stream -> stream.origin == dot.origin()
+                                && stream.maxGapEnd != null
+                                && stream.maxGapEnd <= dot.position())
+                && limitBounds.stream()
+                        .noneMatch(bound -> bound.origin == dot.origin() && bound.position < dot.position());
+    }
+
+    private boolean isExported(Dot dot) {
+        return exportedDots.stream()
+                .anyMatch(exported -> exported.origin() == dot.origin() && exported.position() == dot.position());
     }
 
     boolean hasStreamOf(Member member) {

@@ -9,6 +9,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.model.Row;
+import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.SimulatedBackups;
 import io.causalkv.simulator.support.ScriptedCluster;
@@ -44,6 +45,24 @@ class BackupAfterRebootTest {
         assertThat(backups.getLastRows().get(OTHER_SHARD_KEY))
                 .extracting(Row::version)
                 .isEqualTo(dependency);
+    }
+
+    @Test
+    void coversASettledWriteAboveAnOpenGap() {
+        cluster.injectFault(NodeAction.KILL, 2 * OUTAGE_MICROS, 0);
+        cluster.runFor(5 * SECOND);
+        rebootNode();
+        // The frontier trails a laggard's stream, so the exports list the dots of its recent writes.
+        cluster.injectFault(new Fault.SlowDisk(900 * MILLISECOND, 900 * MILLISECOND), 20 * SECOND, 1);
+        cluster.runFor(5 * SECOND);
+        backups.setRepeating(true);
+        cluster.startWorkload(ScriptedCluster.KEYS, 20);
+        cluster.runFor(20 * SECOND);
+        backups.setRepeating(false);
+
+        takeBackup();
+
+        assertThat(backups.getLastCut().incompleteOrigins()).isEmpty();
     }
 
     @Test
