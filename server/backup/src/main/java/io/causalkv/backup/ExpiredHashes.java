@@ -1,5 +1,6 @@
 package io.causalkv.backup;
 
+import io.causalkv.backup.load.CheckedSource;
 import io.causalkv.backup.load.ItemWriter;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.ImportedVersions;
@@ -7,16 +8,18 @@ import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.RetainedReceipts;
 import io.causalkv.protocol.model.PurgeHold;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The hashes of an imported file that had expired at the import's start. Their rows would only delete stored fields. */
+/** The hashes of an imported file that had expired, or were empty, at the import's start. Their rows would only delete stored fields. */
 final class ExpiredHashes {
     private final PurgeHold hold;
 
@@ -29,21 +32,31 @@ final class ExpiredHashes {
     /** Those of {@link #declaredPartitions} with a later header that has not expired, as when two exports are concatenated. */
     private final Set<Key> renewedPartitions = new HashSet<>();
 
+    private final EmptyHashes emptyHashes;
+    private final boolean sendsHeaders;
+    private Set<Key> emptyPartitions = Set.of();
     private @Nullable Key firstPartition;
+    private boolean hasExpiredHeader;
+    private volatile boolean declaresExpiries;
 
-    ExpiredHashes(PurgeHold hold) {
+    /** {@code sendsHeaders} if another part, or an earlier run of release 0.4.0, may write fields that only an expired header can mask. */
+    ExpiredHashes(PurgeHold hold, boolean sendsHeaders) {
         this.hold = hold;
+        this.sendsHeaders = sendsHeaders;
+        emptyHashes = new EmptyHashes(hold);
     }
 
     /** Must get the items in the order of the file, in which the last header of a hash wins. */
     void observeItem(VersionedValue item) {
+        emptyHashes.observeItem(item);
         if (firstPartition == null) {
             firstPartition = item.key().toPartition();
         }
         if (!PartitionHeader.isHeaderKey(item.key())) {
             return;
         }
-        if (PartitionHeader.decodeHeader(item.version(), item.value()).expiry() <= hold.maxTimestamp()) {
+        if (isExpiredHeader(item)) {
+            hasExpiredHeader = true;
             partitions.add(item.key().toPartition());
         } else {
             partitions.remove(item.key().toPartition());
@@ -55,6 +68,7 @@ final class ExpiredHashes {
 
     /** Must get each line before {@link #observeItem} does. Thread-safe. */
     void observeHashExpiry(Key key, long expiry) {
+        declaresExpiries = true;
         if (expiry <= hold.maxTimestamp()) {
             declaredPartitions.add(key.toPartition());
         }
@@ -69,15 +83,23 @@ final class ExpiredHashes {
         }
     }
 
+    /** Must follow {@link #observeItem} of all items of {@code source}. */
+    void findEmptyHashes(CheckedSource source, int partIndex) throws IOException {
+        emptyPartitions = emptyHashes.findPartitions(source, partIndex, declaresExpiries);
+    }
+
     /** Returns a writer that passes only the other items to {@code writer}. */
     ItemWriter filterWriter(ItemWriter writer) {
-        if (partitions.isEmpty() && declaredPartitions.isEmpty()) {
+        if (!hasExpiredHeader && declaredPartitions.isEmpty() && emptyPartitions.isEmpty()) {
             return writer;
         }
         return (items, readsFirst) -> {
-            List<VersionedValue> moved = items.stream().map(this::moveReceipt).toList();
+            List<VersionedValue> moved = items.stream()
+                    .map(this::moveReceipt)
+                    .map(this::extendPassedExpiry)
+                    .toList();
             List<Integer> indexes = IntStream.range(0, items.size())
-                    .filter(index -> !isOmitted(moved.get(index).key()))
+                    .filter(index -> !isOmitted(moved.get(index)))
                     .boxed()
                     .toList();
             return writer.writeItems(indexes.stream().map(moved::get).toList(), readsFirst)
@@ -87,7 +109,7 @@ final class ExpiredHashes {
     }
 
     private VersionedValue moveReceipt(VersionedValue item) {
-        if (!RetainedReceipts.mustRetain(item.key(), item.value()) || !isOmitted(item.key())) {
+        if (!RetainedReceipts.mustRetain(item.key(), item.value()) || !isOmitted(item)) {
             return item;
         }
         Key key = RetainedReceipts.createRetainedKey(item.key());
@@ -98,11 +120,34 @@ final class ExpiredHashes {
                 item.expiry());
     }
 
-    /** Another part may have further fields, which only the header can mask. */
-    private boolean isOmitted(Key key) {
-        boolean isHeaderOrTimer = PartitionHeader.isHeaderKey(key) || PartitionHeader.isTimerKey(key);
-        return (PartitionHeader.isFieldKey(key) || (isHeaderOrTimer && hold.partCount() == 1))
-                && hasExpired(key.toPartition());
+    /** Makes a header that has expired mask all fields of the import, whose timestamps in another part may exceed its own. */
+    private VersionedValue extendPassedExpiry(VersionedValue item) {
+        if (!isExpiredHeader(item)) {
+            return item;
+        }
+        byte[] value = Objects.requireNonNull(PartitionHeader.encodeHeader(
+                hold.maxTimestamp(),
+                PartitionHeader.decodeHeader(item.version(), item.value()).expiry()));
+        return new VersionedValue(
+                item.key(),
+                ImportedVersions.replaceChecksum(item.version(), item.key(), value, item.expiry()),
+                value,
+                item.expiry());
+    }
+
+    private boolean isOmitted(VersionedValue item) {
+        Key key = item.key();
+        Key partition = key.toPartition();
+        if (!PartitionHeader.isHeaderKey(key) && !PartitionHeader.isTimerKey(key)) {
+            return PartitionHeader.isFieldKey(key) && hasExpired(partition);
+        }
+        // An expired header would also mask the fields of the later one that replaces it.
+        return hasExpired(partition) ? !sendsHeaders : isExpiredHeader(item) || emptyPartitions.contains(partition);
+    }
+
+    private boolean isExpiredHeader(VersionedValue item) {
+        return PartitionHeader.isHeaderKey(item.key())
+                && PartitionHeader.decodeHeader(item.version(), item.value()).expiry() <= hold.maxTimestamp();
     }
 
     private boolean hasExpired(Key partition) {

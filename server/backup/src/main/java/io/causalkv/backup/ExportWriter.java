@@ -29,6 +29,8 @@ final class ExportWriter {
     private final List<Line> lines = new ArrayList<>();
     private @Nullable Key partition;
     private long partitionByteCount;
+    private boolean hasField;
+    private long writtenLineCount;
     private long hashExpiry = Versioned.NO_EXPIRY;
 
     /** {@code assumedExpiries} is the previous pass's result of {@link #finishPass}, or empty. */
@@ -47,6 +49,7 @@ final class ExportWriter {
         if (PartitionHeader.isHeaderKey(key)) {
             hashExpiry = PartitionHeader.decodeHeader(ANY_VERSION, value).expiry();
         }
+        hasField |= PartitionHeader.isFieldKey(key);
         lines.add(new Line(key, value, expiry));
         partitionByteCount += LINE_OVERHEAD_BYTES + key.getEncoded().length + value.length;
         if (partitionByteCount > maxBufferedBytes) {
@@ -60,12 +63,21 @@ final class ExportWriter {
         return largeHashExpiries;
     }
 
+    long getWrittenLineCount() {
+        return writtenLineCount;
+    }
+
     private void finishPartition() {
+        if (!hasField) {
+            // The expiry of an empty hash has ended.
+            lines.removeIf(line -> PartitionHeader.isHeaderKey(line.key) || PartitionHeader.isTimerKey(line.key));
+        }
         if (partition != null && partitionByteCount > maxBufferedBytes && hashExpiry != Versioned.NO_EXPIRY) {
             largeHashExpiries.put(partition, hashExpiry);
         }
         flushLines(hashExpiry);
         partitionByteCount = 0;
+        hasField = false;
         hashExpiry = Versioned.NO_EXPIRY;
     }
 
@@ -75,6 +87,7 @@ final class ExportWriter {
             JsonLines.writeLine(
                     generator, line.key, line.value, line.expiry, isCovered ? expiryOfFields : Versioned.NO_EXPIRY);
         }
+        writtenLineCount += lines.size();
         lines.clear();
     }
 }

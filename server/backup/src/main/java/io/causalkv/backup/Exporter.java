@@ -52,12 +52,11 @@ public final class Exporter {
         Predicate<String> keyspaceFilter = name -> keyspaces.isEmpty() || keyspaces.contains(name);
         var knownKeyspaces = new TreeSet<>(listedKeyspaces);
         var clearedHashes = new ClearedHashes(manifest.cutPosition());
-        var exportedCount = new AtomicLong();
+        long exportedCount = 0;
         Map<Key, Long> largeHashExpiries = Map.of();
         boolean needsPass = true;
         while (needsPass) {
             var readCount = new AtomicLong();
-            exportedCount.set(0);
             Files.deleteIfExists(temporaryFile);
             try (JsonGenerator generator = JsonLines.createGenerator(PrivateFiles.createFile(temporaryFile))) {
                 var writer = new ExportWriter(generator, ExportWriter.MAX_BUFFERED_BYTES, largeHashExpiries);
@@ -66,7 +65,6 @@ public final class Exporter {
                     Item exported = keyspaceFilter.test(keyspace) ? clearedHashes.findExportedItem(item) : null;
                     if (exported != null) {
                         writer.writeItem(item.key(), Objects.requireNonNull(exported.value()), exported.expiry());
-                        exportedCount.incrementAndGet();
                     }
                     if (item.value() != null) {
                         knownKeyspaces.add(keyspace);
@@ -74,6 +72,7 @@ public final class Exporter {
                     }
                 });
                 Map<Key, Long> foundExpiries = writer.finishPass();
+                exportedCount = writer.getWrittenLineCount();
                 needsPass = clearedHashes.beginSecondPass() || !foundExpiries.equals(largeHashExpiries);
                 largeHashExpiries = foundExpiries;
             }
@@ -98,7 +97,7 @@ public final class Exporter {
         }
         Files.move(temporaryFile, file);
         Disk.syncDirectory(file.toAbsolutePath().resolveSibling("."));
-        return exportedCount.get();
+        return exportedCount;
     }
 
     /** Returns the regions of the restricted keyspaces in the export {@code file}. */

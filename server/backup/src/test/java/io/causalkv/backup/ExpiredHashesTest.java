@@ -2,25 +2,37 @@ package io.causalkv.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.backup.load.BlockSource;
+import io.causalkv.backup.load.CheckedSource;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.PartitionMask;
 import io.causalkv.core.RetainedReceipts;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
 import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.core.wire.OutcomeCodec;
 import io.causalkv.protocol.model.PurgeHold;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ExpiredHashesTest {
+    private static final long PASSED_EXPIRY = 5;
+    private static final long MAX_TIMESTAMP = 20;
+    private static final long PENDING_EXPIRY = 30;
+
     @Test
-    void writesOnlyTheReceiptsOfAnExpiredHash() {
+    void writesOnlyTheReceiptsOfAnExpiredHash() throws IOException {
         Key receiptKey = Key.of("carts", null, "alice", "order");
         List<VersionedValue> items = List.of(
                 createItem(Key.of("carts", null, "alice", "book"), new byte[1]),
@@ -28,20 +40,106 @@ final class ExpiredHashesTest {
                 createItem(
                         PartitionHeader.createHeaderKey(receiptKey),
                         Objects.requireNonNull(PartitionHeader.encodeHeader(0, 5))));
-        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, 20, 1));
-        items.forEach(hashes::observeItem);
-        var written = new ArrayList<VersionedValue>();
 
+        assertThat(filterItems(items, 0, 1))
+                .extracting(VersionedValue::key)
+                .containsExactly(RetainedReceipts.createRetainedKey(receiptKey));
+    }
+
+    @Test
+    void expiredHeaderMasksTheFieldsOfEveryPart() throws IOException {
+        VersionedValue header =
+                filterItems(List.of(createHeader("alice", 1)), 0, 2).getFirst();
+
+        PartitionMask mask = PartitionMask.computeMask(
+                new WriteItem(header.key(), header.version(), header.value(), header.expiry()), null, 1);
+        assertThat(mask.masksField(new Version(MAX_TIMESTAMP, Long.MAX_VALUE))).isTrue();
+    }
+
+    @Test
+    void omitsExpiredHeaderThatALaterOneReplaces() throws IOException {
+        List<VersionedValue> items = List.of(
+                createHeader("alice", PASSED_EXPIRY),
+                createField("alice", Versioned.NO_EXPIRY),
+                createHeader("alice", PENDING_EXPIRY));
+
+        assertThat(filterItems(items, 0, 1)).isEqualTo(items.subList(1, 3));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,1", "0,2", "1,2"})
+    void omitsExpiryOfHashWithoutLiveField(int partIndex, int partCount) throws IOException {
+        List<VersionedValue> kept = List.of(
+                createField("alice", Versioned.NO_EXPIRY),
+                createHeader("alice", PENDING_EXPIRY),
+                createTimer("alice"),
+                createField("bob", PASSED_EXPIRY));
+        List<VersionedValue> omitted = List.of(
+                createHeader("bob", PENDING_EXPIRY),
+                createTimer("bob"),
+                createHeader("carol", PENDING_EXPIRY),
+                createTimer("carol"));
+
+        assertThat(filterItems(Stream.concat(kept.stream(), omitted.stream()).toList(), partIndex, partCount))
+                .isEqualTo(kept);
+    }
+
+    @Test
+    void keepsExpiryOfHashWhoseFieldsMayBeElsewhere() throws IOException {
+        List<VersionedValue> shuffled = List.of(
+                createField("alice", Versioned.NO_EXPIRY),
+                createField("bob", Versioned.NO_EXPIRY),
+                createHeader("alice", PENDING_EXPIRY));
+        List<VersionedValue> continued = List.of(createHeader("alice", PENDING_EXPIRY), createTimer("alice"));
+        List<VersionedValue> scattered = List.of(createHeader("alice", PENDING_EXPIRY), createTimer("bob"));
+
+        assertThat(filterItems(shuffled, 0, 1)).isEqualTo(shuffled);
+        assertThat(filterItems(continued, 1, 2)).isEqualTo(continued);
+        assertThat(filterItems(scattered, 0, 2)).isEqualTo(scattered);
+    }
+
+    /** A known issue: the previous part has no field of the hash. With a fix, the expiry does not reach a stored hash. */
+    @Test
+    void isExpectedToFailToOmitExpiryOfEmptyHashThatBeginsAPart() throws IOException {
+        List<VersionedValue> items = List.of(
+                createField("alice", PASSED_EXPIRY), createHeader("alice", PENDING_EXPIRY), createTimer("alice"));
+
+        assertThat(filterItems(items, 1, 2)).isEqualTo(items);
+    }
+
+    private static List<VersionedValue> filterItems(List<VersionedValue> items, int partIndex, int partCount)
+            throws IOException {
+        var hashes =
+                new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, partCount), partCount > 1);
+        hashes.findEmptyHashes(
+                CheckedSource.checkSource(new BlockSource(1, _ -> items), "items", hashes::observeItem, _ -> {}),
+                partIndex);
+        var written = new ArrayList<VersionedValue>();
         hashes.filterWriter((batch, _) -> {
                     written.addAll(batch);
                     return CompletableFuture.completedFuture(Map.of());
                 })
                 .writeItems(items, false)
                 .join();
+        return written;
+    }
 
-        assertThat(written)
-                .extracting(VersionedValue::key)
-                .containsExactly(RetainedReceipts.createRetainedKey(receiptKey));
+    private static VersionedValue createField(String hashName, long expiry) {
+        return new VersionedValue(Key.of("carts", null, hashName, "book"), new Version(10, 0), new byte[1], expiry);
+    }
+
+    private static VersionedValue createHeader(String hashName, long expiry) {
+        return createItem(
+                PartitionHeader.createHeaderKey(Key.of("carts", hashName)),
+                Objects.requireNonNull(PartitionHeader.encodeHeader(0, expiry)));
+    }
+
+    private static VersionedValue createTimer(String hashName) {
+        return new VersionedValue(
+                PartitionHeader.createTimerKey(Key.of("carts", hashName)),
+                new Version(10, 0),
+                new byte[0],
+                PENDING_EXPIRY);
     }
 
     private static VersionedValue createItem(Key key, byte[] value) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.JsonGenerator;
@@ -33,6 +34,28 @@ final class ExportWriterTest {
         JsonLines.parseLines(output.toByteArray(), (_, _, _, hashExpiry) -> hashExpiries.add(hashExpiry));
 
         assertThat(hashExpiries).containsExactly(NONE, EXPIRY, EXPIRY, EXPIRY, NONE, NONE);
+    }
+
+    @Test
+    void omitsExpiryOfHashWithoutFields() throws Exception {
+        Key hash = Key.of("carts", "alice");
+        var output = new ByteArrayOutputStream();
+        try (JsonGenerator generator = JsonLines.createGenerator(output)) {
+            var writer = new ExportWriter(generator, ExportWriter.MAX_BUFFERED_BYTES, Map.of());
+            writer.writeItem(hash, new byte[1], NONE);
+            writer.writeItem(
+                    PartitionHeader.createHeaderKey(hash),
+                    Objects.requireNonNull(PartitionHeader.encodeHeader(0, EXPIRY)),
+                    NONE);
+            writer.writeItem(PartitionHeader.createTimerKey(hash), new byte[0], EXPIRY);
+            writer.finishPass();
+            assertThat(writer.getWrittenLineCount()).isOne();
+        }
+
+        var keys = new ArrayList<Key>();
+        JsonLines.parseLines(output.toByteArray(), (key, _, _, _) -> keys.add(key));
+
+        assertThat(keys).containsExactly(hash);
     }
 
     private static Map<Key, Long> writePass(
