@@ -48,4 +48,23 @@ class DelayedWriteTest {
                     .containsExactly(expectedValue, "+OK", "final");
         }
     }
+
+    /** A known issue: journal/bugs/delayed_write_overwrites_later_write.md. The proxy delivers the end of the input after the reply. */
+    @Test
+    void isExpectedToFailToKeepALaterWriteAgainstOneThatAProxyHasHeld() throws Exception {
+        int port = CLUSTER.getPort("a");
+        try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            try (var client = new RawClient(proxy.getLocalPort())) {
+                client.sendText("SET held abandoned\r\n");
+            }
+            TestClusters.runUntilSuccess(port, "SET held current");
+
+            try (Socket heldSocket = proxy.accept()) {
+                String heldLine = new String(heldSocket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+                TestClusters.runUntilSuccess(port, heldLine.strip());
+            }
+
+            assertThat(TestClusters.runUntilSuccess(port, "GET held")).isEqualTo("abandoned");
+        }
+    }
 }

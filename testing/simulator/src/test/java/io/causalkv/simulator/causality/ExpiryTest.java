@@ -257,6 +257,34 @@ class ExpiryTest {
                 .isLessThan(20 * MILLISECOND);
     }
 
+    /** A known issue: journal/bugs/reboot_with_fast_clocks_expires_values.md. Only node 5 has a correct clock. */
+    @ParameterizedTest
+    @CsvSource({"3600, 15", "120, 4"})
+    void isExpectedToFailToKeepAValueIfTheOnlyCorrectClockStartsLate(int errorSeconds, int lateStartSeconds) {
+        putValue(KEY, 50 * SECOND);
+        cluster.runFor(2 * SECOND);
+        cluster.injectFault(new Fault.ClockSkew(errorSeconds * SECOND), HOUR, 0, 1, 2, 3, 4);
+
+        cluster.injectFault(Fault.NodeAction.POWER_LOSS, SECOND, 0, 1, 2, 3, 4);
+        cluster.injectFault(Fault.NodeAction.POWER_LOSS, (1 + lateStartSeconds) * SECOND, 5);
+        cluster.runFor(20 * SECOND);
+
+        assertThat(writer.getValue(KEY).isFound()).isFalse();
+    }
+
+    /** The same known issue. Cluster time restarts a minute above the logs. */
+    @Test
+    void isExpectedToFailToKeepAValueThroughARebootWithClocksBehindTheLogs() {
+        putValue(KEY, 50 * SECOND);
+        cluster.runFor(2 * SECOND);
+        cluster.injectFault(new Fault.ClockSkew(-40 * SECOND), HOUR, 0, 1, 2, 3, 4, 5);
+
+        cluster.injectFault(Fault.NodeAction.POWER_LOSS, SECOND, 0, 1, 2, 3, 4, 5);
+        cluster.runFor(20 * SECOND);
+
+        assertThat(writer.getValue(KEY).isFound()).isFalse();
+    }
+
     /** In both executions the nodes have the same logs, and start with the same readings of all their clocks. */
     @ParameterizedTest
     @ValueSource(longs = {0, 60 * SECOND})
