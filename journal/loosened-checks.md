@@ -155,3 +155,44 @@ Each of these breaks a promise above, which stands. The [known issues](../docs/k
 | P6 | Convergence took [37 s](earlier-fault-performance.md#an-outage-of-one-hour) after an outage of one hour. At full scale an estimated [8 minutes](../docs/capacity.md#the-longest-outage-that-converges-in-30-s) of outage use up the 30 s, and nodes that are short of CPU time miss it too. P2 holds meanwhile. |
 | refusals end in about 3 s | They have [lasted](earlier-fault-performance.md#power-loss-at-all-sites) for 11 s after a restart of all sites, and for up to 13 s after a heal. |
 | wrong clocks refuse no request | If one of two live halves reboots with wrong clocks, the other refuses its sessions with `VERSION_AHEAD` until the heal. |
+
+## Changes since 354e3515
+
+An independent reviewer (a model) judged these at 1bf97f39. Changes that are not named only add cases.
+
+| test or oracle | verdict |
+| --- | --- |
+| 3f4be381, `ElectionAdversary` | Kept. The workload changed: every other member now asks the candidate, which ignores all but its leader. The adversary's draws and the checks are the same, but the seeds have other histories |
+| 3f4be381, `ConsensusTest`, `LoggedVoteTest` | As strict: the request for an election comes from the leader. Each use still needs its election, except the one at node 0, which sent 8 `Prepare` messages in a run |
+| 9e4dc59d, `ImportedHashTest` | Stricter: an expected failure became the required result. Two scripts send the new provisional header, as the command does |
+| `FirstTimeSampleTest` | Stricter: an expected failure became the required result, with 0.5 s in place of 1 s |
+| `SessionFilterTest` | Stricter: Undertow lost two exemptions. The new ending joins those at which it drops the application's own cookie |
+| `StoreDamageTest` | As strict: the setup moved into a helper |
+| 17d7e531, `ScanBoundsTest`, `FeedTest` | As strict. The workload changed: the store cuts pages short again, and only a read that met such a page is repeated |
+| 17d7e531, `ImportedHashTest`, `ImportDuringPauseTest`, `KeyDeletionTest`, `KeysFirstTest` | Stricter: each lost a retry or an excuse, or gained an assertion. `ImportDuringPauseTest` waits for the end of a cap before its new read |
+| 1bf97f39, `JsonLinesTest`, `ExpiredHashesTest` | As strict: the test of the mask moved with the code that it tests |
+
+### The history checker's versions
+
+Release 0.4.0 left a key out of the causal check if a plain write with an earlier time superseded a result. `RowVersions` keeps it, in the order of its versions, so the check of its reads is as strict as for any key.
+The check of the versions' order is not. `TransactionCheckerTest` has an expected failure for the first two gaps.
+
+| history that passes | in 0.4.0 | possible fix |
+| --- | --- | --- |
+| A session reads a superseded result, and then writes with a timestamp between that of the superseding put and the result's time | passed too | `SuspectFilter` adds the write time to its clocks, and not the lowered timestamp |
+| A transaction writes a key without reading it, below a put that was acknowledged before it began | passed too, by reading | `TransactionChecker` compares its writes with the newest completed version, as it does its reads |
+| As the first, but the put was rejected, or is indeterminate and never read | **reported**, so this is looser | the same as the first |
+
+### Waits in tests that failed now and then
+
+None hides a product bug at present. Two did.
+
+| test | verdict |
+| --- | --- |
+| a8771dae, `ForcedRemovalTest` | It hid a false report of unread rows. 2ead80b5 fixed that, and removed the wait |
+| ac8fff39, `ControlPlaneTest` | By reading, it hid that a change completed before a wiped voter had the log. d6f5a7a1 fixed that, and made the wait an assertion |
+| a8771dae, `OperatorCommandsTest` | Kept: it waits for the fault, since `cluster fault` returns before the nodes have polled its rules |
+| 2a88b0b0, `FalseLossTest` | Kept: the waits keep the rollback unexposed until the script needs it, and no assertion changed |
+| 2a88b0b0, `ShardLossTest` | Kept: a new session need not see a write at once, and the writer's own read has no wait. In one run without the wait, a new session was not refused |
+| 00fb211f, `ClusterSnapshotTest` | Kept: an administrative snapshot holds only logged commits, and promises no more. The counts are unchanged |
+| 35044f89, `PendingImportDeletionTest` | As strict: it requires a fence in place of a duration, and since d043dcb8 one from after the kill |

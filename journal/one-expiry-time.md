@@ -66,3 +66,5 @@ In a sweep of the partition's start in steps of 25 ms, it happened in about 300 
 | the next leader drops the decision | The first may have waited for the frontier, and appended the result |
 | it waits until the extension is safe | After the heal it cannot tell whether the member has reported the expiry |
 | a second round records that the wait has ended, and a decision without it is dropped | It should work, on paper. It changes the register's format and the recovery of decisions |
+
+**Checked by an independent reviewer (a model):** the test shows the value returning. The third option is a fix that is left to try, so this is neither a failed attempt nor a proof.

@@ -18,3 +18,8 @@ In a cluster of under six independent groups, two starts that each tolerate two 
 A and C have the same state and inputs. P3 requires the read in the second execution, and the first needs a refusal. The clone cannot refuse instead, since its inputs are those of a reboot beside a failed site.
 
 A registrar that has lost its disk, or has been replaced, has no evidence either. A node with empty directories takes no number if all nodes start with it, as in a new cluster.
+
+**Checked by an independent reviewer (a model):** the argument holds for under six groups, where the two starts can hear disjoint sites and P3 requires each to read. With six, each hears three of the five other groups, so they share a registrar.
+`SmallClusterCloneTest` shows the stale read with five groups, and is expected to fail. In the same script with three, the clone refused the read, because the third replica was down.
+
+It does not cover wiped or replaced registrars in a larger cluster. One that counts as silent until it has copied the numbers from its peers is left to try, and that case has no test.

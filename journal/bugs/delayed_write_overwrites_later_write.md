@@ -4,7 +4,7 @@
 - **Symptom:** A proxy held a `SET` for 8 s. Its client had given up and written the key again, and the old value won.
 - **Cause:** The node assigns the version when the command arrives, and the Redis protocol carries no time of sending.
 - **Verdict:** It breaks no promise. A write without a reply is concurrent with all later ones. Behind the same proxy it overwrote 20 of 20 later writes in Redis 7.0 and in etcd 3.4.
-- **Test:** `DelayedWriteTest` asserts what is promised: the write takes effect at its delivery, in the same order at every site.
+- **Test:** `DelayedWriteTest` asserts what is promised: the write takes effect at its delivery, in the same order at every site. Its `isExpectedToFailToKeepALaterWriteAgainstOneThatAProxyHasHeld` requires the overwrite.
 
 ## Two executions that the cluster cannot tell apart
 

@@ -6,3 +6,6 @@
 - **Fix:** From feature level 6, tables have [format 6](../table-identity.md#blocks-of-another-table). Tables of format 5 keep the weakness until a compaction rewrites them.
 - **Cost:** A format of level 6, and one addition for each block. Not timed.
 - **Test:** `StoreDamageTest.reportsTheBlocksOfAnOlderTableInsideANewerOne`. The expected failure for format 5 is `isExpectedToFailToReportTheBlocksOfAnOlderTableInsideOneOfFormat5`.
+
+**Checked by an independent reviewer (a model):** the test shows the stale read. The remaining case has neither a failed attempt nor a proof: to rewrite the tables of format 5 after `topology upgrade` would end it, and was rejected for its cost.
+Repeated bases without address space randomization have no test.

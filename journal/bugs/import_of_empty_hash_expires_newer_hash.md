@@ -12,3 +12,6 @@
 A part cannot tell such a hash from one whose fields are in another part, if it begins inside that hash or its lines are shuffled. It then sets the expiry
 (`ExpiredHashesTest.isExpectedToFailToOmitExpiryOfEmptyHashThatBeginsAPart`). Skipping the header would make split hashes permanent. On paper, the origin could demand an imported field as the witness,
 but a header could then no longer precede the part with its fields, and parts may run in any order.
+
+**Checked by an independent reviewer (a model):** a part alone cannot tell. But to refuse and list the header in both cases would break no promise of the brief, and was not tried.
+The test shows only that the header is sent, not that a stored hash is deleted.

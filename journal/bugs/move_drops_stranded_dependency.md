@@ -27,3 +27,9 @@ A Redis client without a token that a load balancer moves relies on the frontier
 Among four independent groups, two take writes. A half cannot tell a live other half from the outage of two groups, in which P3 and P4 require it to serve, and the client brings nothing that could. A refusal would stop every such client in each of those outages.
 The wrong answer needs a partition into two and two, a balancer that reaches both halves, and a move during it, so the nodes serve.
 The expected failure is `SiteMoveTest.isExpectedToFailToKeepItsWriteInTheOtherHalfOfFourGroups`.
+
+**Checked by an independent reviewer (a model):** the argument holds for the nodes. The half that writes sees the outage of the other two groups, and so does the half that reads, so one must refuse a request that P4 or P3 requires.
+A tie-break between the halves does not help, since both must serve reads. The test shows the stale read.
+
+It rests on P4's "if". The brief says only "writable only if", and by that wording the nodes could refuse these clients' writes while two of four groups are silent.
+It also assumes a balancer without memory. One that never moves clients to a site which their last site had reported as silent would refuse only in overlapping outages. Neither was tried.

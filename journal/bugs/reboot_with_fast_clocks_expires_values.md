@@ -18,3 +18,10 @@ If every site that answers is ahead, the nodes have the same logs and readings a
 | add the downtime once the last site agrees | The step would expire the values that were written since the restart early |
 
 If all clocks are behind the logs, the margin of a minute still expires values early by up to that minute.
+
+**Checked by an independent reviewer (a model):** the nodes cannot tell clocks that are all ahead from downtime, and to refuse such keys in both would break P3. But this does not prove that no fix exists, and none was attempted.
+
+- A late expiry is allowed, so both executions may keep the value. The second option fails only because positions and expiries share one time. Expiries that discount a downtime which not all sites have confirmed were not considered.
+  They need a new format, and a rule for the sessions that have seen a value expire at a site that failed later.
+- One correct clock does not prevent the bug if its site starts late (`ExpiryTest.isExpectedToFailToKeepAValueIfTheOnlyCorrectClockStartsLate`: 15 s with an error of an hour, 4 s with one of 2 minutes).
+- The margin is the nodes' own choice, so the argument does not cover it (`isExpectedToFailToKeepAValueThroughARebootWithClocksBehindTheLogs`).

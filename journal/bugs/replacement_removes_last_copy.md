@@ -31,3 +31,10 @@ because such a cluster has no exclusions. So no rule gives both. The nodes still
 
 `topology set-auto-replace off` before an image is restored prevents it, and so does `node --restored`.
 The expected failure is `ReplacementBesideImageTest.isExpectedToFailToKeepTheNodeThatHasReturnedUnnoticedAmongThreeGroups`.
+
+**Checked by an independent reviewer (a model):** the other nodes cannot tell the executions apart, and the test shows the loss. But this does not prove that no fix exists.
+
+- Waiting in both breaks no promise of the brief, which has no automatic replacement. It prolongs [refusals that are open bugs already](rebooted_site_refuses_session.md) until an operator removes the node.
+  The first attempt would do that. It failed a test with six groups, and was not tried for clusters without arbiters alone.
+- P4 requires a commit without a third *site*. An outage of groups leaves the other nodes of the sites of O and B reachable, so a notice at one of those would narrow the case. That was not tried.
+- The case under "Not covered" applies to clusters with arbiters too, and has no test or argument.

@@ -8,3 +8,5 @@
 - **Tests:** `ImportInputTest.omitsFieldsOfExpiredHashWhoseHeaderIsInAnotherPart`, `ExportWriterTest`.
 - **Cost:** 48 bytes a line, which the command line of 0.4.0 rejects. An export makes one more pass if a hash with an expiry exceeds 16 MiB.
 - **Not fixable for exports of 0.4.0:** their part with the fields equals one of a permanent hash. The part that begins with the expired hash is refused, so the import does not succeed (`ImportInputTest.isExpectedToFailToOmitFieldsOfExpiredHashInSplitExportOfRelease040`).
+
+**Checked by an independent reviewer (a model):** a part alone cannot tell, and the test shows the old fields. But to refuse such parts where the key has a stored hash would break no promise of the brief, and was not tried.
