@@ -1,6 +1,7 @@
 package io.causalkv.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import org.junit.jupiter.api.Test;
@@ -16,15 +17,54 @@ class BackgroundTasksTest {
 
     @ParameterizedTest
     @CsvSource({"100000, 1000000", "100000, 50000000", "5000000, 1000000", "30000000, 6000000"})
-    void getsItsMinimumShareAndNoMoreWhileRequestsWait(long stepNanos, long iterationNanos) {
+    void getsItsInitialShareAndNoMoreWhileRequestsWait(long stepNanos, long iterationNanos) {
         addEndlessTask(stepNanos);
 
-        while (nowNanos < 10 * SECOND_NANOS) {
-            nowNanos += iterationNanos;
-            tasks.runTasks(true);
-        }
+        runSaturatedLoop(BackgroundTasks.RAMP_START_NANOS, iterationNanos);
 
-        assertThat(taskNanos).isCloseTo(nowNanos / BackgroundTasks.MIN_SHARE_DIVISOR, withinPercentage(5));
+        assertThat(taskNanos).isCloseTo(nowNanos / 16, within(Math.max(stepNanos, nowNanos / 16 / 20)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000, 1000000", "1000000, 6000000", "30000000, 6000000"})
+    void givesAnOldBacklogHalfOfTheLoopAndNoMore(long stepNanos, long iterationNanos) {
+        addEndlessTask(stepNanos);
+        runSaturatedLoop(BackgroundTasks.RAMP_END_NANOS, iterationNanos);
+        taskNanos = 0;
+
+        runSaturatedLoop(10 * SECOND_NANOS, iterationNanos);
+
+        assertThat(taskNanos).isCloseTo(5 * SECOND_NANOS, withinPercentage(5));
+    }
+
+    /** The queue is empty while the next step waits for the disk or a peer. */
+    @Test
+    void raisesTheShareOfStepsThatArriveOneAtATime() {
+        while (nowNanos < BackgroundTasks.RAMP_END_NANOS) {
+            tasks.addTask(() -> {});
+            runSaturatedLoop(1, 20_000_000);
+        }
+        addEndlessTask(100_000);
+
+        runSaturatedLoop(SECOND_NANOS, 1_000_000);
+
+        assertThat(taskNanos).isCloseTo(SECOND_NANOS / 2, withinPercentage(5));
+    }
+
+    @Test
+    void returnsToItsInitialShareAfterTheBacklog() {
+        while (nowNanos < 60 * SECOND_NANOS) {
+            tasks.addTask(() -> {});
+            runSaturatedLoop(1, 20_000_000);
+        }
+        nowNanos += 8 * SECOND_NANOS;
+        addEndlessTask(100_000);
+        tasks.runTasks(true);
+        taskNanos = 0;
+
+        runSaturatedLoop(2 * SECOND_NANOS, 1_000_000);
+
+        assertThat(taskNanos).isCloseTo(2 * SECOND_NANOS / 16, withinPercentage(5));
     }
 
     @Test
@@ -60,6 +100,15 @@ class BackgroundTasksTest {
         tasks.runTasks(true);
 
         assertThat(taskNanos).isEqualTo(BackgroundTasks.MAX_CREDIT_NANOS);
+    }
+
+    /** {@code iterationNanos} is the time of each iteration without its background tasks. */
+    private void runSaturatedLoop(long durationNanos, long iterationNanos) {
+        long endNanos = nowNanos + durationNanos;
+        while (nowNanos < endNanos) {
+            nowNanos += iterationNanos;
+            tasks.runTasks(true);
+        }
     }
 
     private void addEndlessTask(long stepNanos) {

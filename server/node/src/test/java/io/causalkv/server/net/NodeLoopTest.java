@@ -67,6 +67,21 @@ class NodeLoopTest {
     }
 
     @Test
+    void queuesABackgroundTaskOfTheLoopForTheSameIteration() throws Exception {
+        var loop = new NodeLoop("loop", LocalIoHandler.newFactory());
+        var taskHasRun = new AtomicBoolean();
+
+        boolean hasRunAtOnce = loop.callAndWait(() -> {
+            loop.createBackgroundExecutor().execute(() -> taskHasRun.set(true));
+            loop.runBackgroundTasks(false);
+            return taskHasRun.get();
+        });
+
+        assertThat(hasRunAtOnce).isTrue();
+        loop.stopLoop();
+    }
+
+    @Test
     void runsTheStageBetweenSlowTasks() throws Exception {
         var loop = new NodeLoop("loop", LocalIoHandler.newFactory());
         var taskCount = new AtomicInteger();
