@@ -75,10 +75,12 @@ public final class ConnectionAcceptor implements Closeable {
 
     /** Returns the listening channel. Blocks. {@code protocolName} appears in the message of a failure. */
     public Channel bindPort(InetSocketAddress address, String protocolName, Port port) throws IOException {
+        // Netty's epoll transport takes a new socket's descriptor for a short read, and would stop after each.
+        var acceptLimit = new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(ACCEPTS_PER_ITERATION);
         ServerBootstrap bootstrap = Sockets.createServerBootstrap(handshakeLoops == null ? nodeLoop : handshakeLoops)
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_ITERATION))
+                .option(ChannelOption.RECVBUF_ALLOCATOR, acceptLimit)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

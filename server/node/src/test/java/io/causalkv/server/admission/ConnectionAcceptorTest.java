@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +90,44 @@ class ConnectionAcceptorTest {
                     assertThat(client.getInputStream().read()).isOne();
                 }
             }
+        }
+    }
+
+    @Test
+    void acceptsAllWaitingSocketsInOneIteration() throws Exception {
+        int socketCount = 20;
+        var acceptedCount = new AtomicInteger();
+        var countAfterIteration = new CompletableFuture<Integer>();
+        var countingPort = new ConnectionAcceptor.Port() {
+            @Override
+            public SslContext getSslContext() {
+                return null;
+            }
+
+            @Override
+            public void configureChannel(Channel channel) {}
+
+            @Override
+            public void acceptChannel(Channel channel) {
+                acceptedCount.incrementAndGet();
+                nodeLoop.execute(() -> countAfterIteration.complete(acceptedCount.get()));
+            }
+        };
+        var pending = new PendingHandshakes(2, new ConnectionQuota(1));
+        try (var plainAcceptor = new ConnectionAcceptor(nodeLoop, false, pending, TIMEOUT_MILLIS)) {
+            Channel listener = plainAcceptor.bindPort(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), "plain", countingPort);
+            port = ((InetSocketAddress) listener.localAddress()).getPort();
+
+            nodeLoop.submit(() -> {
+                        for (int count = 0; count < socketCount; count++) {
+                            connectSocket(SocketFactory.getDefault()).close();
+                        }
+                        return null;
+                    })
+                    .get();
+
+            assertThat(countAfterIteration.get(1, TimeUnit.MINUTES)).isEqualTo(socketCount);
         }
     }
 
