@@ -12,6 +12,9 @@ record Call(String name, Command command, List<byte[]> arguments) {
     /** An estimate of the memory for one argument, beyond its bytes. */
     static final int ARGUMENT_OVERHEAD_BYTES = 24;
 
+    /** A command with more arguments is {@link #isLarge large}. */
+    static final int MAX_SMALL_ARGUMENT_COUNT = 64;
+
     static Call createRefused(RespValue.ErrorReply error) {
         return new Call("", new Command.Refused(error), List.of());
     }
@@ -23,6 +26,11 @@ record Call(String name, Command command, List<byte[]> arguments) {
         // The name of a skipped SESSION IMPORT or MULTI decides what happens to the commands behind it.
         String name = frame.arguments().isEmpty() ? "" : CommandTable.createCall(frame.arguments()).name;
         return new Call(name, new Command.Refused(frame.refusal()), List.of());
+    }
+
+    /** Returns whether the command must not delay the small ones of other connections. */
+    boolean isLarge() {
+        return arguments.size() > MAX_SMALL_ARGUMENT_COUNT;
     }
 
     long getByteCount() {

@@ -65,6 +65,11 @@ final class CommandInput {
         return ended;
     }
 
+    /** Returns whether {@link #peekCall} would parse many arguments. */
+    boolean hasUnparsedLargeCall() {
+        return parsedCalls.isEmpty() && buffer.isReadable() && parser.isAtLargeCommand(buffer);
+    }
+
     /** Returns the next command, or null if it is incomplete. */
     @Nullable
     Call peekCall() {

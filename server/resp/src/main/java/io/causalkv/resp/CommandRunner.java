@@ -216,6 +216,7 @@ final class CommandRunner {
         busy = true;
         ConnectionSession session = client.getSession();
         session.runCommand(
+                slot,
                 writes,
                 access,
                 (state, onResult) -> {

@@ -107,11 +107,13 @@ final class ConnectionSession {
     /**
      * Runs one command.
      *
+     * @param slot that of the command
      * @param body executes the command in the given state, and passes on its reply
      * @param onExecuted runs once the next command may start
      * @param onReply receives the reply once it may be sent
      */
     void runCommand(
+            ReplyQueue.Slot slot,
             boolean writes,
             Access access,
             BiConsumer<SessionState, Consumer<RespValue>> body,
@@ -127,11 +129,12 @@ final class ConnectionSession {
                 replyAtOnce.accept(RespErrors.createError(
                         ErrorCode.TOKEN_INVALID,
                         "not run, because the last SESSION IMPORT failed; import a valid token or send SESSION RESET"));
-            case SITE -> runInSiteSession(inputReportNumber, writes, access, body, onExecuted, onReply);
+            case SITE -> runInSiteSession(slot, inputReportNumber, writes, access, body, onExecuted, onReply);
         }
     }
 
     private void runInSiteSession(
+            ReplyQueue.Slot slot,
             long minReportNumber,
             boolean writes,
             Access access,
@@ -143,8 +146,9 @@ final class ConnectionSession {
         if (siteContext == null) {
             site.awaitPast(access, minReportNumber, refusal -> {
                 if (refusal == null) {
-                    server.submitTask(
-                            () -> runInSiteSession(minReportNumber, writes, access, body, onExecuted, onReply));
+                    server.submitStep(
+                            slot,
+                            () -> runInSiteSession(slot, minReportNumber, writes, access, body, onExecuted, onReply));
                 } else {
                     onExecuted.run();
                     onReply.accept(RespErrors.createError(refusal.code(), refusal.message()));

@@ -10,6 +10,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admission.RequestScheduler;
 import io.netty.handler.ssl.SslContext;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalHost extends NettyHost {
     private static final long MAX_BUFFERED_VALUE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+    /** A reply continues its command, which may process a large page. */
+    private static final long MAX_DELIVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final NodeContext node;
     private final Address localAddress;
@@ -110,7 +114,12 @@ final class LocalHost extends NettyHost {
         public void close() {}
 
         private void deliverReplies() {
+            long deadlineNanos = scheduler.refreshTime() + MAX_DELIVERY_NANOS;
             while (!replies.isEmpty()) {
+                if (scheduler.refreshTime() > deadlineNanos) {
+                    node.getEventLoop().execute(deliveryTask);
+                    return;
+                }
                 listener.handleReply(replies.removeReply());
             }
         }

@@ -55,6 +55,15 @@ final class RespParser {
         return remainingCount > 0;
     }
 
+    /** Returns whether the nonempty {@code input} continues a {@link Call#isLarge large} command, or starts one of 100 arguments or more. */
+    boolean isAtLargeCommand(ByteBuf input) {
+        if (isInsideCommand()) {
+            return (long) arguments.size() + remainingCount > Call.MAX_SMALL_ARGUMENT_COUNT;
+        }
+        int start = input.readerIndex();
+        return input.isReadable(4) && input.getByte(start + 3) >= '0' && input.getByte(start) == '*';
+    }
+
     /** Returns a bound on the memory for the parsed arguments of the incomplete command. */
     long getArgumentBytes() {
         return argumentBytes;

@@ -152,7 +152,7 @@ final class SessionRun {
         }
     }
 
-    /** Starts commands until one has to wait. A command that ends within its call continues the loop, not the stack. */
+    /** Starts commands until one has to wait, or they amount to a large one. A command that ends within its call continues the loop, not the stack. */
     private void advanceRun(Execution run, ReplyQueue.Slot slot) {
         if (advancing) {
             return;
@@ -161,8 +161,16 @@ final class SessionRun {
         if (!isDryRun()) {
             slot.declarePairReply();
         }
+        int argumentCount = 0;
         while (replies.size() == startedCount && startedCount < calls.size() && !hasFailed()) {
+            // Inside a block, a later command of the connection could otherwise change the WATCH of its EXEC.
+            if (argumentCount > Call.MAX_SMALL_ARGUMENT_COUNT && block == null) {
+                advancing = false;
+                run.submitStep(() -> advanceRun(run, slot));
+                return;
+            }
             Call call = calls.get(startedCount++);
+            argumentCount += call.arguments().size();
             CallTime time = callTime == null ? null : callTime.advanceTime(startedCount - 1);
             boolean isLast = startedCount == calls.size();
             CallTime repeatedTime =

@@ -1,0 +1,85 @@
+package io.causalkv.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.cluster.Fault;
+import io.causalkv.cluster.FaultAction;
+import io.causalkv.cluster.LocalCluster;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Checks the order in which a node serves large and small commands, by the counts that INFO reports. */
+@Tag("process")
+class LargeCommandTest {
+    private static final int CONNECTION_COUNT = 100;
+
+    private static LocalCluster cluster;
+    private static int port;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = LocalCluster.startTemporary(
+                TestClusters.createThreeSiteOptions().setWanDelay(false));
+        port = TestClusters.getPort(cluster, "a");
+        TestClusters.runUntilSuccess(port, "SET k 1", "GET k");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    /** During the pause, all commands arrive before the node reads any. Each fits the first read of its socket. */
+    @Test
+    void servesASmallCommandBeforeMostOfTheLargeOnesThatPrecedeIt() throws Exception {
+        String command = RawClient.encodeCommand(("MGET" + " k".repeat(250)).split(" ", -1));
+        var clients = new ArrayList<RawClient>();
+        try (var observer = new RawClient(port)) {
+            for (int index = 0; index < CONNECTION_COUNT; index++) {
+                clients.add(new RawClient(port));
+                assertThat(clients.getLast().runLine("SESSION RESET")).isEqualTo("+OK");
+            }
+            cluster.injectFaults(List.of(Fault.of(FaultAction.PAUSE, "node:a/0")));
+            for (RawClient client : clients) {
+                client.sendText(command);
+            }
+            observer.sendText("INFO commandstats\r\n");
+            cluster.healAll();
+
+            assertThat(listCallCounts(observer.readReply(), "mget")).allMatch(count -> count < CONNECTION_COUNT / 4);
+            for (RawClient client : clients) {
+                assertThat(client.readReply()).startsWith("[");
+            }
+        } finally {
+            for (RawClient client : clients) {
+                client.close();
+            }
+        }
+    }
+
+    @Test
+    void servesOtherCommandsDuringALongSessionRun() throws Exception {
+        try (var client = new RawClient(port)) {
+            client.runLine("ROLE");
+            String run = "SESSION RUN " + " 2 INFO commandstats".repeat(50);
+
+            List<String> replies = client.runPipeline(List.of(run, "ROLE"));
+
+            assertThat(listCallCounts(replies.getFirst(), "role")).startsWith(1).endsWith(2);
+        }
+    }
+
+    private static List<Integer> listCallCounts(String reply, String commandName) {
+        return Pattern.compile("cmdstat_" + commandName + ":calls=(\\d+)")
+                .matcher(reply)
+                .results()
+                .map(match -> Integer.valueOf(match.group(1)))
+                .toList();
+    }
+}
