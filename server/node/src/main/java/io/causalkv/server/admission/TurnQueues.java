@@ -4,11 +4,15 @@ import io.causalkv.server.admission.RequestScheduler.RequestSource;
 import io.causalkv.server.admission.RequestScheduler.TurnClass;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** A FIFO queue for each {@link TurnClass}. Those that have turns share the time equally, by start-time fair queuing. */
 final class TurnQueues {
+    /** A turn that seems longer has included a pause of the process, for which its class must not wait. */
+    private static final long MAX_CHARGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final class TurnQueue {
         final ArrayDeque<RequestSource> sources = new ArrayDeque<>();
 
@@ -47,6 +51,6 @@ final class TurnQueues {
         virtualNanos = Objects.requireNonNull(next).startNanos;
         turnCount--;
         next.sources.remove().serveRequests();
-        next.startNanos += clock.getAsLong() - nowNanos;
+        next.startNanos += Math.min(clock.getAsLong() - nowNanos, MAX_CHARGE_NANOS);
     }
 }

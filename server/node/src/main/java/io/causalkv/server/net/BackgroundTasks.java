@@ -28,6 +28,9 @@ final class BackgroundTasks {
     /** The most unused share that is kept, which bounds what the tasks add to an iteration. */
     static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
+    /** A task that seems longer has included a pause of the process, whose debt would stop all tasks for many times as long. */
+    static final long MAX_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final LongSupplier clock;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
@@ -63,10 +66,8 @@ final class BackgroundTasks {
         }
         creditNanos -= nowNanos - startNanos;
         addCredit(nowNanos);
-        if (!areRequestsWaiting) {
-            // Time that no request needed is no debt.
-            creditNanos = Math.max(creditNanos, 0);
-        }
+        // Time that no request needed is no debt.
+        creditNanos = Math.max(creditNanos, areRequestsWaiting ? -MAX_DEBT_NANOS : 0);
     }
 
     private void addCredit(long nowNanos) {

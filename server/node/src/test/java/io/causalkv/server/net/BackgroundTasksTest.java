@@ -68,6 +68,17 @@ class BackgroundTasksTest {
     }
 
     @Test
+    void continuesWithinASecondOfAPauseInsideATask() {
+        tasks.addTask(() -> nowNanos += 10 * SECOND_NANOS);
+        addEndlessTask(100_000);
+        runSaturatedLoop(1, 1_000_000);
+
+        runSaturatedLoop(SECOND_NANOS, 1_000_000);
+
+        assertThat(taskNanos).isPositive();
+    }
+
+    @Test
     void usesIdleTimeInShortSlices() {
         addEndlessTask(100_000);
 
