@@ -2,6 +2,7 @@ package io.causalkv.simulator.bounds;
 
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
@@ -27,5 +28,29 @@ final class DiskReserveTest {
         assertThat(session.getPutRefusal(KEY).code()).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(cluster.getDiagnostics(0).replicas().getFirst().status().purgeHorizon())
                 .isGreaterThan(version.timestamp());
+    }
+
+    /** A known issue: journal/bugs/full_disk_cannot_free_space.md. */
+    @Test
+    void isExpectedToFailToDeleteOnNearlyFullDisks() {
+        ScriptedCluster cluster = ScriptedCluster.startWithShortVersionAge(ScriptedCluster.MAP, 6);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            cluster.getNode(nodeId).getDiskTiming().enterReserveUntil(Long.MAX_VALUE);
+        }
+
+        assertThatThrownBy(() -> cluster.openSession(0).deleteValue(KEY)).hasMessageContaining("OVERLOADED");
+    }
+
+    /** A known issue: journal/bugs/full_disk_cannot_free_space.md. */
+    @Test
+    void isExpectedToFailToPurgeBesideOneFullDisk() {
+        ScriptedCluster cluster = ScriptedCluster.startWithShortVersionAge(ScriptedCluster.MAP, 6);
+        cluster.getNode(2).getDiskTiming().fillUntil(Long.MAX_VALUE);
+        Version version = cluster.openSession(0).deleteValue(KEY);
+
+        cluster.runFor(60 * SECOND);
+
+        assertThat(cluster.getDiagnostics(0).replicas().getFirst().status().purgeHorizon())
+                .isLessThan(version.timestamp());
     }
 }
