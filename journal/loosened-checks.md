@@ -175,13 +175,10 @@ An independent reviewer (a model) judged these at 1bf97f39. Changes that are not
 ### The history checker's versions
 
 Release 0.4.0 left a key out of the causal check if a plain write with an earlier time superseded a result. `RowVersions` keeps it, in the order of its versions, so the check of its reads is as strict as for any key.
-The check of the versions' order is not. `TransactionCheckerTest` has an expected failure for the first two gaps.
+The check of the versions' order was not: it missed a write between the timestamp of the superseding put and the time of a result in its past, which 0.4.0 reported if that put was rejected or never read.
+`SuspectFilter` now follows the write times too (`findsAWriteBelowASupersededResultInItsPast`).
 
-| history that passes | in 0.4.0 | possible fix |
-| --- | --- | --- |
-| A session reads a superseded result, and then writes with a timestamp between that of the superseding put and the result's time | passed too | `SuspectFilter` adds the write time to its clocks, and not the lowered timestamp |
-| A transaction writes a key without reading it, below a put that was acknowledged before it began | passed too, by reading | `TransactionChecker` compares its writes with the newest completed version, as it does its reads |
-| As the first, but the put was rejected, or is indeterminate and never read | **reported**, so this is looser | the same as the first |
+One gap remains, as in 0.4.0: a transaction passes that writes a key without reading it, below a put that was acknowledged before it began. `TransactionCheckerTest` has an expected failure for it.
 
 ### Waits in tests that failed now and then
 

@@ -36,6 +36,9 @@ final class SuspectFilter {
     /** For each session, the row of its newest indeterminate write. */
     private final int[] indeterminateRows;
 
+    /** For each clock, the highest write time in its past. Empty if that is always the clock's highest timestamp. */
+    private final long[] maxWriteTimes;
+
     /** Keeps the compiler from removing the loads of {@link #prefetchBlock}. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
@@ -57,6 +60,8 @@ final class SuspectFilter {
         firstOrdinals = new int[writes.getWriteCount()];
         indeterminateRows = new int[order.getSessionCount()];
         Arrays.fill(indeterminateRows, NONE);
+        maxWriteTimes = new long[rowVersions.hasLoweredTimestamps() ? getClockCount() : 0];
+        Arrays.fill(maxWriteTimes, Long.MIN_VALUE);
         IntStream.range(0, writes.getKeyCount()).parallel().forEach(this::computeFirstOrdinals);
     }
 
@@ -66,15 +71,14 @@ final class SuspectFilter {
                 .filter(write -> order.getOrdinal(write) != NONE)
                 .mapToLong(writes::getTimestamp)
                 .summaryStatistics();
-        int clockCount = Math.addExact(order.getSessionCount(), order.getOrdinalCount());
-        try (var clocks = new SiteClocks(clockCount, timestamps.getMin(), timestamps.getMax())) {
+        try (var clocks = new SiteClocks(getClockCount(), timestamps.getMin(), timestamps.getMax())) {
             for (int position = 0; position < order.getPositionCount(); position++) {
                 if (position % PREFETCH_POSITIONS == 0) {
                     prefetchBlock(clocks, position);
                 }
                 int link = order.getLink(position);
                 if (link >= 0) {
-                    clocks.mergeClock(order.getSession(position), order.getSessionCount() + link);
+                    mergeClock(clocks, order.getSession(position), order.getSessionCount() + link);
                 } else if (link != CausalOrder.NO_LINK) {
                     publishSource(clocks, position, ~link);
                 }
@@ -87,6 +91,24 @@ final class SuspectFilter {
             }
         }
         return suspects;
+    }
+
+    private int getClockCount() {
+        return Math.addExact(order.getSessionCount(), order.getOrdinalCount());
+    }
+
+    private void mergeClock(SiteClocks clocks, int target, int source) {
+        clocks.mergeClock(target, source);
+        if (maxWriteTimes.length > 0) {
+            maxWriteTimes[target] = Math.max(maxWriteTimes[target], maxWriteTimes[source]);
+        }
+    }
+
+    private void addWrite(SiteClocks clocks, int clock, int row) {
+        clocks.addWrite(clock, rows.getSite(row), rows.getTimestamp(row));
+        if (maxWriteTimes.length > 0) {
+            maxWriteTimes[clock] = Math.max(maxWriteTimes[clock], rowVersions.getWriteTime(rows, row));
+        }
     }
 
     /** Loads what the next positions need in loops without dependencies, so that the cache misses overlap. */
@@ -121,19 +143,22 @@ final class SuspectFilter {
     private void publishSource(SiteClocks clocks, int position, int ordinal) {
         int session = order.getSession(position);
         int sourceClock = order.getSessionCount() + ordinal;
-        clocks.mergeClock(sourceClock, session);
+        mergeClock(clocks, sourceClock, session);
         if (order.getKey(ordinal) == NONE) {
             return;
         }
         int row = order.getRow(position);
         if (order.isContinuation(ordinal)) {
-            clocks.mergeClock(sourceClock, sourceClock - 1);
+            mergeClock(clocks, sourceClock, sourceClock - 1);
         } else {
-            checkVersionOrder(position, ordinal, clocks.getMaxTimestamp(session));
+            checkVersionOrder(
+                    position,
+                    ordinal,
+                    maxWriteTimes.length > 0 ? maxWriteTimes[session] : clocks.getMaxTimestamp(session));
         }
-        clocks.addWrite(sourceClock, rows.getSite(row), rows.getTimestamp(row));
+        addWrite(clocks, sourceClock, row);
         if (!order.isIndeterminate(ordinal)) {
-            clocks.addWrite(session, rows.getSite(row), rows.getTimestamp(row));
+            addWrite(clocks, session, row);
         } else if (indeterminateRows[session] == NONE
                 || rows.getTimestamp(row) > rows.getTimestamp(indeterminateRows[session])) {
             indeterminateRows[session] = row;
@@ -154,7 +179,8 @@ final class SuspectFilter {
                             order,
                             position,
                             row,
-                            earlier -> writes.getTimestamp(order.getSource(earlier)) >= timestamp));
+                            earlier -> rowVersions.getWriteTime(rows, writes.getRow(order.getSource(earlier)))
+                                    >= timestamp));
         } else if (preload > order.getSource(ordinal)) {
             int[] chain = {writes.getRow(preload), row};
             findings.addViolation(ViolationType.VERSION_ORDER, row, "a write is older than the preload", () -> chain);

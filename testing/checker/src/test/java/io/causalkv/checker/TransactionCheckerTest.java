@@ -86,9 +86,9 @@ class TransactionCheckerTest {
                 .containsExactly(STALE_READ);
     }
 
-    /** A known gap: journal/loosened-checks.md. The concurrent put lowers the row of the result from 20 to 6. */
+    /** The concurrent put lowers the row of the result from 20 to 6. */
     @Test
-    void isExpectedToFailToFindAWriteBelowASupersededResultInItsPast() throws IOException {
+    void findsAWriteBelowASupersededResultInItsPast() throws IOException {
         String concurrentPut =
                 "{'type':'put','session':'p','start_us':5,'end_us':15,'key':'x','timestamp':6,'version_id':0,'outcome':'ok'}";
         String transaction = formatTransaction(10, 30, "x:1:0", "x:1:20");
@@ -97,10 +97,14 @@ class TransactionCheckerTest {
                 + "'version_id':0,'outcome':'ok'}";
 
         assertThat(checkLines(transaction, read, laterPut)).containsExactly(ViolationType.VERSION_ORDER);
-        assertThat(checkLines(concurrentPut, transaction, read, laterPut)).isEmpty();
+        assertThat(checkLines(concurrentPut, transaction, read, laterPut)).containsExactly(ViolationType.VERSION_ORDER);
+        assertThat(checkLines(concurrentPut.replace("'ok'", "'rejected'"), transaction, read, laterPut))
+                .containsExactly(ViolationType.VERSION_ORDER);
+        assertThat(checkLines(concurrentPut, transaction, read, laterPut.replace("'timestamp':10", "'timestamp':21")))
+                .isEmpty();
     }
 
-    /** The same gap. The put is acknowledged before the transaction starts, which does not read its key. */
+    /** A known gap: journal/loosened-checks.md. The put is acknowledged before the transaction starts, which does not read its key. */
     @Test
     void isExpectedToFailToFindABlindWriteBelowAnAcknowledgedPut() throws IOException {
         String put = "{'type':'put','session':'x:1:2010','start_us':5,'end_us':8,'key':'x','timestamp':6,"

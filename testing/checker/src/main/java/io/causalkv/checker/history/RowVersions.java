@@ -39,6 +39,11 @@ public final class RowVersions {
         return new Access(access.type(), access.key(), version.timestamp, version.versionId, 0, access.valueHash());
     }
 
+    /** Returns whether any row's timestamp may be below its write time. */
+    public boolean hasLoweredTimestamps() {
+        return !writeTimesByRowVersion.isEmpty();
+    }
+
     /** Returns the time of the write at {@code row}, which must be above those in its causal past. */
     public long getWriteTime(Rows rows, int row) {
         long timestamp = rows.getTimestamp(row);
