@@ -27,7 +27,7 @@ Of 90 `DEAD_NODES` seeds, with 45 replacements, and 6 of `ROUTINE_FAILURES` on 3
 ## Clusters without arbiters
 
 With under four independent groups, or four with a site of under three nodes, P4 requires O and B to commit while they reach no third node. The other nodes then have the same state in both executions, and the one in which B stayed dead needs the replacement most,
-because such a cluster has no exclusions. So no rule gives both. The nodes still send their notices, and the loss needs a return during which both reach no third node.
+because such a cluster has no exclusions. The nodes still send their notices, and the loss needs a return during which both reach no third node.
 
 `topology set-auto-replace off` before an image is restored prevents it, and so does `node --restored`.
 The expected failure is `ReplacementBesideImageTest.isExpectedToFailToKeepTheNodeThatHasReturnedUnnoticedAmongThreeGroups`.
@@ -35,6 +35,6 @@ The expected failure is `ReplacementBesideImageTest.isExpectedToFailToKeepTheNod
 **Checked by an independent reviewer (a model):** the other nodes cannot tell the executions apart, and the test shows the loss. But this does not prove that no fix exists.
 
 - Waiting in both breaks no promise of the brief, which has no automatic replacement. It prolongs [refusals that are open bugs already](rebooted_site_refuses_session.md) until an operator removes the node.
-  The first attempt would do that. It failed a test with six groups, and was not tried for clusters without arbiters alone.
+  The first attempt would do that. It failed a test with six groups, and was not built for clusters without arbiters alone. There it would end automatic replacement after any power loss beside a dead node, which `NodeReplacementTest` requires of three sites.
 - P4 requires a commit without a third *site*. An outage of groups leaves the other nodes of the sites of O and B reachable, so a notice at one of those would narrow the case. That was not tried.
 - The case under "Not covered" applies to clusters with arbiters too, and has no test or argument.
