@@ -19,6 +19,8 @@
 - **Fix:** The provisional header has an expiry that never passes, and that clients see as none (`PartitionHeader.UNCONFIRMED_EXPIRY`). It only makes a put into the empty hash run its transaction. The confirmation brings the real expiry.
   The command asks for that by a flag (`ProvisionalHeaders`), because that of 0.4.0 never confirms. That one keeps the bug.
 - **Tests:** `ImportedHashTest.withdrawsExpiryWhoseTimePassesBeforeItsConfirmation`, `appliesExpiryOnlyAtItsConfirmation` and the two `confirmationLosesTo…`; `ImportInputTest.storesNoExpiryThatCanPassBeforeItsConfirmation`; `ClearedHashesTest.omitsUnconfirmedExpiry`.
+- **A bug in that fix:** `RefillCheck` saw no expiry, so a `MULTI` that emptied and refilled the hash stayed a plain batch, which the confirmation could miss.
+  A tester's model of imports showed it in 1 of 1,500 hashes (`HashExpiryTest.refillEndsAnExpiryThatAnImportHasYetToConfirm`).
 - **Cost:** An imported hash expires late until its confirmation. After a cancellation, the hashes that were unconfirmed stay permanent, like those whose header was never sent.
 
 ## Repository restores

@@ -40,8 +40,10 @@ final class RefillCheck {
         }
         SessionState reader = execution.getSession().copyState();
         Consumer<ReadResult> onHeader = header -> {
-            if (PartitionHeader.decodeHeader(header.version(), header.value()).hasExpiry()) {
-                scanFields(execution, reader, deletedKeys, onResult);
+            long expiry = PartitionHeader.decodeHeader(header.version(), header.value())
+                    .expiry();
+            if (expiry != Versioned.NO_EXPIRY) {
+                scanFields(execution, reader, deletedKeys, expiry == PartitionHeader.UNCONFIRMED_EXPIRY, onResult);
             } else {
                 onResult.accept(false);
             }
@@ -55,8 +57,13 @@ final class RefillCheck {
                         execution.handleWith(onHeader, _ -> onResult.accept(false)));
     }
 
+    /** A scan reports no expiry if the header's {@code isUnconfirmed}, but that must end too. */
     private static void scanFields(
-            Execution execution, SessionState reader, Set<Key> deletedKeys, Consumer<Boolean> onResult) {
+            Execution execution,
+            SessionState reader,
+            Set<Key> deletedKeys,
+            boolean isUnconfirmed,
+            Consumer<Boolean> onResult) {
         execution
                 .getEngine()
                 .scanRange(
@@ -67,8 +74,9 @@ final class RefillCheck {
                         execution.handleWith(
                                 page -> onResult.accept(!page.items().isEmpty()
                                         && page.items().stream()
-                                                .allMatch(field -> field.expiry() != Versioned.NO_EXPIRY
-                                                        && deletedKeys.contains(field.key()))),
+                                                .allMatch(field ->
+                                                        (isUnconfirmed || field.expiry() != Versioned.NO_EXPIRY)
+                                                                && deletedKeys.contains(field.key()))),
                                 _ -> onResult.accept(true)));
     }
 

@@ -3,14 +3,17 @@ package io.causalkv.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.Session;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.transaction.Receipt;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -75,6 +78,34 @@ class HashExpiryTest {
     void expiryEndsWithTheLastField(String commands, long expectedExpiry) throws Exception {
         assertThat(runCommands("HSET # old 1;EXPIREAT # 4000000000;" + commands + ";EXPIRETIME #"))
                 .isEqualTo(":" + expectedExpiry);
+    }
+
+    /** Otherwise the import's confirmation, which may have missed the batch, sets the expiry of the refilled hash. */
+    @Test
+    void refillEndsAnExpiryThatAnImportHasYetToConfirm() throws Exception {
+        String name = UUID.randomUUID().toString();
+        Key field = Key.of(RedisKeys.DEFAULT_KEYSPACE, null, name, "old");
+        Key headerKey = PartitionHeader.createHeaderKey(field);
+        try (var redis = new RawClient(CLUSTER.getPort("a"));
+                CausalKvClient client = CausalKvClient.createBuilder()
+                        .setSeeds(CLUSTER.getCluster().getSeedAddresses().toArray(String[]::new))
+                        .connect()) {
+            Session session = client.openSession();
+            session.putText(field, "1");
+            session.putValue(
+                    headerKey,
+                    Objects.requireNonNull(PartitionHeader.encodeHeader(0, PartitionHeader.UNCONFIRMED_EXPIRY)));
+            redis.runCommand("SESSION", "IMPORT", session.exportToken());
+
+            assertThat(redis.runPipeline(List.of(
+                            "TTL " + name, "MULTI", "HDEL " + name + " old", "HSET " + name + " new 1", "EXEC")))
+                    .containsExactly(":-1", "+OK", "+QUEUED", "+QUEUED", "[:1, :1]");
+
+            assertThat(client.resumeSession(redis.runLine("SESSION EXPORT"))
+                            .getValue(headerKey)
+                            .isFound())
+                    .isFalse();
+        }
     }
 
     @ParameterizedTest
