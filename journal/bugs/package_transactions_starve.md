@@ -7,4 +7,5 @@
 - **Fix:** the bound is 2 s for a prepared time, and the packages report an indeterminate write only after 2.5 s. A script that overwrites ends the waiting calls of the same script whose bounds have passed, so their clients take new times at once.
 - **Cost:** an indeterminate write is reported up to 1.5 s later. Beyond 2 s of backlog, the calls of one script are no longer served in order. The packages of 0.4.0 keep the bound of 0.5 s.
 - **Tests:** `CallTimeTest.allowsWritesFor2SecondsAfterAPreparedTime` and `refusesTheLateCallsThatWaitBehindAnOverwritingScriptWithoutRunningThem`. Both fail without the fix.
+- **Still open:** with a lasting backlog of over 2 s, some calls return to the back of the queue until their timeout: 6 of 91 with 16 sessions, found by another independent tester (a model). `testing/known-bugs/run package_transactions_starve` is expected to fail.
 - **Rejected on paper:** raising a waiting script's bound to the revision of the script before it. That keeps the order, but is safe only if the revisions of a partition ascend across a change of leader.
