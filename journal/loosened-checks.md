@@ -158,7 +158,7 @@ Each of these breaks a promise above, which stands. The [known issues](../docs/k
 
 ## Changes since 354e3515
 
-An independent reviewer (a model) judged these at 1bf97f39. Changes that are not named only add cases.
+An independent reviewer (a model) judged these at cb9486c9. Changes that are not named only add cases.
 
 | test or oracle | verdict |
 | --- | --- |
@@ -171,6 +171,8 @@ An independent reviewer (a model) judged these at 1bf97f39. Changes that are not
 | 17d7e531, `ScanBoundsTest`, `FeedTest` | As strict. The workload changed: the store cuts pages short again, and only a read that met such a page is repeated |
 | 17d7e531, `ImportedHashTest`, `ImportDuringPauseTest`, `KeyDeletionTest`, `KeysFirstTest` | Stricter: each lost a retry or an excuse, or gained an assertion. `ImportDuringPauseTest` waits for the end of a cap before its new read |
 | 1bf97f39, `JsonLinesTest`, `ExpiredHashesTest` | As strict: the test of the mask moved with the code that it tests |
+| 1ee99270, `BackgroundTasksTest` | **Looser in one case, and kept.** The initial share is measured for 3 s in place of 10, since it then rises. With steps of 30 ms the tolerance is one step (16%) in place of 5%, which no whole number of steps but 6 meets; it runs 7. The other three cases keep 5% |
+| a343bb88, `SuspectFilter`, `TransactionCheckerTest` | Stricter: an expected failure became the required result |
 
 ### The history checker's versions
 
