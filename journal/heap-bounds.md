@@ -69,5 +69,5 @@ Hidden writes, the undecided writes of failed origins, and the writes inside ope
 | messages to a slow peer | a buffer per connection; messages past it are dropped, and a transfer repairs the gap |
 | connections, requests and their buffers | [one set of limits](../docs/configuration.md#limits) for all ports, derived from the heap and the file descriptors (`AdmissionControl`) |
 | snapshots of whole ranges, and the reads that build them | half of `max_unsettled_bytes`, and one of 64 MiB; any number of tombstones takes 1/64. A read that has run for 30 s ends once another lacks memory |
-| transfers | half of `max_unsettled_bytes` and one chunk for each peer at the source, and `max_unsettled_bytes` at the receiver |
+| transfers | half of `max_unsettled_bytes` and one chunk for each peer at the source, up to 7 MiB that one catch-up reads ahead, and `max_unsettled_bytes` at the receiver |
 | the log | a checkpoint truncates it whether or not peers are up |

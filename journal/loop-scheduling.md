@@ -20,7 +20,7 @@ A temporary patch recorded each node's loop and each client's links twice a seco
 | change | rule |
 | --- | --- |
 | `RequestScheduler` | While requests wait, they get as long as the rest of the iteration took, from 1 to 6 ms. Tasks, which replicate, may take twice that |
-| `BackgroundTasks` | Every page of a cursor or a range file waits until no request does, with a minimum of 1/16 of the loop. That covers the sources of catch-ups and copies, backups, exports and comparisons |
+| `BackgroundTasks` | Every page of a cursor or a range file waits until no request does, with a minimum of 1/16 of the loop, which [rises for an old backlog](bugs/convergence_under_saturation.md). That covers the sources of catch-ups and copies, backups, exports and comparisons |
 | `RecordListings` | All catch-ups share one walk of the row cache, in at most 16 MiB of heap |
 | `ConcurrencyLimit`, `MedianDelay` | A restarted node begins with 64 requests in flight. The limit doubles in each round trip while replies are under 25 ms late. Routing uses the median delay |
 | `WriteProbes` | A client with a backlog sends 80 writes a second to a shard that lacks a follower. Each success raises that rate |

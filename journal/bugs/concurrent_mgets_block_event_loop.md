@@ -33,6 +33,19 @@ The slowest reply, in ms, on three other connections to a node with one CPU. Eac
 
 The `MGET` row is from a node that had just started, and whose compilers shared its CPU.
 
+Commands a second at one such node, in alternating runs on that host. They show no difference beyond their spread. The first `SET` runs of two columns timed out.
+
+| | before | after | 0.4.0 |
+| --- | --- | --- | --- |
+| `GET` | 42,426, 44,365 | 67,980, 60,132 | 61,199, 66,711 |
+| `GET`, 16 in a pipeline | 189,633, 198,675 | 205,902, 179,856 | 197,238, 198,412 |
+| `GET` of 100 KB | 15,355, 13,445 | 8,290, 14,285 | 11,235, 11,661 |
+| `SET` | 1,281 | 1,338 | 1,290, 1,557 |
+| `SET` of 100 KB | 345, 290 | 299, 375 | 341, 281 |
+| `MGET` of 10 keys | 25,125, 22,556 | 25,929, 23,790 | 24,096, 31,347 |
+| `MGET` of 100 keys | 8,561, 11,111 | 8,771, 11,185 | 11,737, 11,494 |
+| `MGET` of 4,096 keys | 88, 82 | 84, 97 | 80, 103 |
+
 ## What remains
 
 - One step is not divided. A multi-get of 4,096 keys holds the loop for about 10 ms.

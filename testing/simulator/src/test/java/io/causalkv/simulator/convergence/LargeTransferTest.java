@@ -122,6 +122,31 @@ final class LargeTransferTest {
         cluster.testbed.awaitConvergence(20 * SECOND);
     }
 
+    /**
+     * A known issue, with links in place of the CPU: journal/bugs/convergence_under_saturation.md. The backlog is 20 s of one link's
+     * rate, and nothing slows the writes that fill the links.
+     */
+    @Test
+    void isExpectedToFailToConvergeInTimeWhileWritesSaturateTheReturningReplica() {
+        startCluster(ONE_SHARD, ProtocolConfig.DEFAULT);
+        List<Key> missedKeys = ScriptedCluster.KEYS.subList(0, 40);
+        writeDuringOutage(missedKeys, MIB / 8);
+        cluster.getCluster().getNetwork().setBandwidth(MIB / 4);
+
+        cluster.getNode(2).startNode();
+        for (long micros = 0; micros < Testbed.CONVERGENCE_MICROS; micros += 200 * MILLISECOND) {
+            for (int siteId = 0; siteId < 2; siteId++) {
+                cluster.openSession(siteId)
+                        .checked
+                        .putValue(ScriptedCluster.KEYS.get(40 + siteId), 44 << 10, Callback.of(_ -> {}, _ -> {}));
+            }
+            cluster.runFor(200 * MILLISECOND);
+        }
+
+        assertThat(cluster.getNode(2).getRows().size()).isLessThan(missedKeys.size());
+        cluster.testbed.awaitConvergence(120 * SECOND);
+    }
+
     @Test
     void resendsALostLastChunkThatIsLarge() {
         startCluster(ONE_SHARD, ProtocolConfig.DEFAULT);
