@@ -337,6 +337,55 @@ With the shared caps of cf9a44f4 applied to any number of origins, 1,500 seeds o
 | `VOLUME_FAULTS` 51000534 | 90746f56 | The same error. A token had a write from just after a restart of time, in an operand with the earlier clock epoch (inferred) |
 | `REPEATED_DAMAGE` 47201592, 47011929 and 47101192; `VOLUME_FAULTS` 3108 | builds that were never committed | They pass at the nearest commits, 63cd4c12 and the parent of 5bb1cdc9, so they cannot be traced. The execution that was recorded for the first is refused since d812a7ae |
 
+## Two sweeps of all scenarios
+
+The target was 20,000 new seeds of the final protocol, and was not reached. Half of each sweep starts at its first seed, and half 1,000,000,000 above that. Each cell is seeds, and in parentheses failures.
+
+| scenario | 354e3515, from 700000 | 1bf97f39, from 800000 |
+| --- | --- | --- |
+| `ADVERSARIAL_FRONTIER` | 306 (1) | 139 (0) |
+| `AGED_CLUSTER` | 16 (0) | 7 (0) |
+| `DEAD_NODES` | 306 (1) | 139 (0) |
+| `DISK_LOSSES` | 306 (0) | 139 (1) |
+| `HIDDEN_ROLLBACK` | 306 (7) | 139 (3) |
+| `INTERRUPTED_SURVIVORS` | 153 (0) | 70 (0) |
+| `LARGE_CLUSTER` | 16 (0) | 7 (0) |
+| `LONG_OUTAGE` | 614 (3) | 279 (4) |
+| `OVERLAPPING_OUTAGE` | 153 (0) | 70 (0) |
+| `PARTIAL_PARTITION` | 153 (0) | 70 (0) |
+| `RANDOM_FAULTS` | 1,225 (0) | 556 (0) |
+| `REPEATED_DAMAGE` | 306 (0) | 139 (0) |
+| `REPLICA_FLAPPING` | 612 (1) | 278 (0) |
+| `RESTORES` | 1,228 (2) | 558 (2) |
+| `ROLLING_OUTAGE` | 153 (1) | 70 (0) |
+| `ROUTINE_FAILURES` | 31 (1) | 14 (4) |
+| `SHARD_OUTAGE` | 153 (1) | 70 (0) |
+| `SIMULTANEOUS_OUTAGE` | 153 (1) | 70 (0) |
+| `SITE_SESSION` | 305 (0) | 139 (0) |
+| `SLOW_NODES` | 306 (16) | 139 (1) |
+| `STAGGERED_OUTAGE` | 153 (1) | 70 (0) |
+| `TOPOLOGY_CHANGE` | 306 (0) | 139 (0) |
+| `TRANSACTIONS` | 2,455 (1) | 1,119 (0) |
+| `VOLUME_FAULTS` | 306 (0) | 139 (1) |
+| all | 10,021 (37) | 4,559 (16) |
+
+`RaceSeedTest` and `HashSeedTest` passed 1,280 and 1,278 new seeds at a55be2e8, and 1,555 each at 1bf97f39.
+These seeds were traced, including some from other ranges. The other failures are refusals and hidden writes that were judged only by their messages.
+
+| seed | cause |
+| --- | --- |
+| `TRANSACTIONS` 700464, `NOT_LINEARIZABLE` | A false alarm, which remains. The oracle counted a result in the log batch that was in flight at a crash, on a disk that the same fault replaced. No node applied or sent it, and its client got no definite answer |
+| `STAGGERED_OUTAGE` 1000700042 | A backup held settling as its nodes were cut off. That may last 10 s, and the oracle allows 6 s |
+| `ROUTINE_FAILURES` 1000800000 | A distant read of 45 items took 11 s and outlasted the scenario's wait, probably in pages of one item |
+| `RESTORES` 800155, 800211 | [Repeated damage after a cancelled restore](bugs/repeated_damage_returns_restored_row.md) |
+| `RESTORES` 1000700269, 700454 (inferred), and 101 at ead29a31 | [Damage at the end of a restore](bugs/restore_end_beside_damage_reports_loss.md) |
+| `LONG_OUTAGE` 40024, 40126, 700067 | [Plain writes starve a transaction](bugs/plain_writes_starve_transaction.md). Three of the 14 `ROUTINE_FAILURES` seeds of the second sweep have the same message |
+| `LONG_OUTAGE` 800021 | [An extension is refused](bugs/four_sites_refuse_extension.md) beside mostly silent sites. The oracle accepts that only beside entirely silent ones |
+| `LONG_OUTAGE` 700079 | [No arbiters for a readmission](bugs/excluded_node_needs_arbiters.md) |
+| `ROLLING_OUTAGE` 700007 | [An unfinished extension](bugs/unfinished_extension_refuses_expired_keys.md) |
+| `DEAD_NODES` 115 | A shard dot above an open gap (`AvoidableRefusalTest`) |
+| `ADVERSARIAL_FRONTIER` 700008 at 354e3515 | By the statuses, a cycle: a paused node waited for its peer's gap to close, and that peer for the paused stream to reach a forged frontier. 84 scripted runs without a forgery did not reproduce it |
+
 ## Details: A run
 
 1. The nodes start with empty disks and form a cluster.

@@ -37,6 +37,12 @@ class OpenBugSeedTest {
         assertAnySeedFails(ScenarioKind.VOLUME_FAULTS, "code=DATA_LOST", 800008);
     }
 
+    /** See journal/bugs/repeated_damage_returns_restored_row.md. */
+    @Test
+    void isExpectedToFailToKeepReplicasEqualAfterACancelledRestoreAndRepeatedDamage() {
+        assertAnySeedFails(ScenarioKind.RESTORES, "only through the digest comparison", 800155, 800211);
+    }
+
     private static void assertAnySeedFails(ScenarioKind kind, String expectedText, long... seeds) {
         boolean hasFailed = Arrays.stream(seeds)
                 .mapToObj(seed -> Simulation.runScenario(
