@@ -53,3 +53,6 @@ Commands a second at one such node, in alternating runs on that host. They show 
 - The native port's large requests were not measured, and count as ordinary turns.
 
 No test shows these, since each is a time.
+
+**A bug in the fix,** found by an independent tester (a model): each wait for a large command's turn restarted the stall timeout, so a command that arrived slowly kept its memory without a limit.
+That wait is now only left out of the time (`LargeCommandTest.closesAConnectionWhoseLargeCommandIsIncompleteAtTheStallTimeout`, which fails without it).

@@ -1,10 +1,12 @@
 package io.causalkv.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
+import io.causalkv.server.config.ServerLimits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +74,21 @@ class LargeCommandTest {
             List<String> replies = client.runPipeline(List.of(run, "ROLE"));
 
             assertThat(listCallCounts(replies.getFirst(), "role")).startsWith(1).endsWith(2);
+        }
+    }
+
+    @Test
+    void closesAConnectionWhoseLargeCommandIsIncompleteAtTheStallTimeout() throws Exception {
+        try (var client = new RawClient(port)) {
+            client.sendText("*1000\r\n$4\r\nMGET\r\n");
+
+            // The arguments take twice the timeout, and a write fails once the node has closed the connection.
+            assertThatIOException().isThrownBy(() -> {
+                for (int index = 0; index < 200; index++) {
+                    client.sendText("$1\r\nk\r\n");
+                    Thread.sleep(ServerLimits.DEFAULT.stallTimeoutMillis() / 100);
+                }
+            });
         }
     }
 
