@@ -4,13 +4,14 @@ import static io.causalkv.control.InProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,10 +68,15 @@ class RaftVolumeTest {
         }
     }
 
-    private static List<Path> listFiles(Path directory, String namePattern) throws IOException {
-        try (Stream<Path> files = Files.walk(directory)) {
-            return files.filter(file -> file.getFileName().toString().matches(namePattern))
-                    .toList();
+    /** The running nodes rename temporary files meanwhile, which {@link Files#walk} would report as an error. */
+    private static List<Path> listFiles(Path directory, String namePattern) {
+        var files = new ArrayList<Path>();
+        for (File entry : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
+            if (entry.getName().matches(namePattern)) {
+                files.add(entry.toPath());
+            }
+            files.addAll(listFiles(entry.toPath(), namePattern));
         }
+        return files;
     }
 }

@@ -111,6 +111,9 @@ final class WorkloadReaderTest {
                 Placement.createMap(TopologyReader.readDefault(), 84, 1, AddressAllocator.NONE);
             case "routine-failures.yaml" ->
                 Placement.createMap(TopologyReader.readDefault(), 3, 1, AddressAllocator.NONE);
+            case "saturated-heal.yaml" ->
+                Placement.createMap(
+                        TopologyReader.readFile(file.resolveSibling("three-sites.yaml")), 1, 1, AddressAllocator.NONE);
             default -> MAP;
         };
         return new WorkloadReader(map, WorkloadOverrides.NONE).readWorkload(YamlParser.readFile(file));
