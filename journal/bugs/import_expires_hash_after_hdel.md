@@ -21,6 +21,7 @@
 - **Tests:** `ImportedHashTest.withdrawsExpiryWhoseTimePassesBeforeItsConfirmation`, `appliesExpiryOnlyAtItsConfirmation` and the two `confirmationLosesTo…`; `ImportInputTest.storesNoExpiryThatCanPassBeforeItsConfirmation`; `ClearedHashesTest.omitsUnconfirmedExpiry`.
 - **A bug in that fix:** `RefillCheck` saw no expiry, so a `MULTI` that emptied and refilled the hash stayed a plain batch, which the confirmation could miss.
   A tester's model of imports showed it in 1 of 1,500 hashes (`HashExpiryTest.refillEndsAnExpiryThatAnImportHasYetToConfirm`).
+- **A second one:** after a cancellation, the sweep of such a header was repeated for ever. It now removes it (`HashSweepTest.removesUnconfirmedExpiryOfCancelledImport`).
 - **Cost:** An imported hash expires late until its confirmation. After a cancellation, the hashes that were unconfirmed stay permanent, like those whose header was never sent.
 
 ## Repository restores

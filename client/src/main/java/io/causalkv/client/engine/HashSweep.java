@@ -132,7 +132,8 @@ public final class HashSweep {
     /** The header keeps its {@code clearedThrough} unless every field up to there has arrived and has been swept. */
     private void resetHeader(ReservedRows rows, PartitionMask sweptMask) {
         long clearedThrough = rows.mask.clearedThrough();
-        long expiry = rows.mask.pendingExpiry();
+        // No import is active, so an unconfirmed expiry is that of a cancelled one.
+        long expiry = rows.mask.getReportedExpiry();
         byte[] value = PartitionHeader.encodeHeader(0, expiry);
         if (clearedThrough > Math.min(settledPosition, sweptMask.clearedThrough())
                 || (Arrays.equals(value, rows.header.value()) && rows.timer.expiry() == expiry)) {

@@ -73,6 +73,11 @@ final class ClearedHashes {
         return item;
     }
 
+    /** Returns the expiry at the cut of the partition whose reserved row the first pass has just seen. A later partition tombstone may end it. */
+    long getCurrentExpiry() {
+        return mask.getReportedExpiry();
+    }
+
     /** Returns false if the pass that has just ended is final. */
     boolean beginSecondPass() {
         boolean needsSecondPass = !isSecondPass && !masksByPartition.isEmpty();

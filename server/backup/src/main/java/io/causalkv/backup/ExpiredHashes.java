@@ -1,20 +1,22 @@
 package io.causalkv.backup;
 
 import io.causalkv.backup.load.CheckedSource;
+import io.causalkv.backup.load.ExpiringHashes;
 import io.causalkv.backup.load.ItemWriter;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.ImportedVersions;
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.RetainedReceipts;
+import io.causalkv.core.Versioned;
 import io.causalkv.protocol.model.PurgeHold;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,16 +35,15 @@ final class ExpiredHashes {
     private final Set<Key> renewedPartitions = new HashSet<>();
 
     private final EmptyHashes emptyHashes;
-    private final boolean sendsHeaders;
+    private final ExpiringHashes expiringHashes;
     private Set<Key> emptyPartitions = Set.of();
     private @Nullable Key firstPartition;
     private boolean hasExpiredHeader;
     private volatile boolean declaresExpiries;
 
-    /** {@code sendsHeaders} if another part, or an earlier run of release 0.4.0, may write fields that only an expired header can mask. */
-    ExpiredHashes(PurgeHold hold, boolean sendsHeaders) {
+    ExpiredHashes(PurgeHold hold) {
         this.hold = hold;
-        this.sendsHeaders = sendsHeaders;
+        expiringHashes = new ExpiringHashes(hold.maxTimestamp());
         emptyHashes = new EmptyHashes(hold);
     }
 
@@ -55,6 +56,12 @@ final class ExpiredHashes {
         if (!PartitionHeader.isHeaderKey(item.key())) {
             return;
         }
+        expiringHashes.recordExpiry(
+                item.key().toPartition(),
+                isExpiredHeader(item)
+                        ? Versioned.NO_EXPIRY
+                        : PartitionHeader.decodeHeader(item.version(), item.value())
+                                .expiry());
         if (isExpiredHeader(item)) {
             hasExpiredHeader = true;
             partitions.add(item.key().toPartition());
@@ -83,21 +90,34 @@ final class ExpiredHashes {
         }
     }
 
+    /** Throws {@link IllegalArgumentException} if an expired header would mask the fields that one of {@code holds} has yet to write. */
+    void checkEarlierImports(List<PurgeHold> holds) {
+        for (PurgeHold other : holds) {
+            if (other.isActive()
+                    && !other.name().equals(hold.name())
+                    && other.minTimestamp() <= hold.maxTimestamp()
+                    && partitions.stream().anyMatch(this::needsHeader)) {
+                throw new IllegalArgumentException(
+                        "the part has an expired hash without \"hash_expires_at\", which could delete"
+                                + " fields of the earlier import " + other.name()
+                                + ". Finish or cancel that one first");
+            }
+        }
+    }
+
     /** Must follow {@link #observeItem} of all items of {@code source}. */
     void findEmptyHashes(CheckedSource source, int partIndex) throws IOException {
         emptyPartitions = emptyHashes.findPartitions(source, partIndex, declaresExpiries);
     }
 
-    /** Returns a writer that passes only the other items to {@code writer}. */
-    ItemWriter filterWriter(ItemWriter writer) {
+    /** Returns a writer that passes only the other items to {@code target}. {@code clock} must never exceed the cluster time. */
+    ItemWriter filterWriter(ItemWriter target, LongSupplier clock) {
+        ItemWriter writer = expiringHashes.filterWriter(target, clock);
         if (!hasExpiredHeader && declaredPartitions.isEmpty() && emptyPartitions.isEmpty()) {
             return writer;
         }
         return (items, readsFirst) -> {
-            List<VersionedValue> moved = items.stream()
-                    .map(this::moveReceipt)
-                    .map(this::extendPassedExpiry)
-                    .toList();
+            List<VersionedValue> moved = items.stream().map(this::moveReceipt).toList();
             List<Integer> indexes = IntStream.range(0, items.size())
                     .filter(index -> !isOmitted(moved.get(index)))
                     .boxed()
@@ -120,21 +140,6 @@ final class ExpiredHashes {
                 item.expiry());
     }
 
-    /** Makes a header that has expired mask all fields of the import, whose timestamps in another part may exceed its own. */
-    private VersionedValue extendPassedExpiry(VersionedValue item) {
-        if (!isExpiredHeader(item)) {
-            return item;
-        }
-        byte[] value = Objects.requireNonNull(PartitionHeader.encodeHeader(
-                hold.maxTimestamp(),
-                PartitionHeader.decodeHeader(item.version(), item.value()).expiry()));
-        return new VersionedValue(
-                item.key(),
-                ImportedVersions.replaceChecksum(item.version(), item.key(), value, item.expiry()),
-                value,
-                item.expiry());
-    }
-
     private boolean isOmitted(VersionedValue item) {
         Key key = item.key();
         Key partition = key.toPartition();
@@ -142,7 +147,14 @@ final class ExpiredHashes {
             return PartitionHeader.isFieldKey(key) && hasExpired(partition);
         }
         // An expired header would also mask the fields of the later one that replaces it.
-        return hasExpired(partition) ? !sendsHeaders : isExpiredHeader(item) || emptyPartitions.contains(partition);
+        return hasExpired(partition)
+                ? !needsHeader(partition)
+                : isExpiredHeader(item) || emptyPartitions.contains(partition);
+    }
+
+    /** Another part may have fields of the expired hash that only its header can mask, unless their lines have its expiry. */
+    private boolean needsHeader(Key partition) {
+        return hold.partCount() > 1 && !declaredPartitions.contains(partition);
     }
 
     private boolean isExpiredHeader(VersionedValue item) {

@@ -4,6 +4,8 @@ import io.causalkv.backup.load.BlockSource;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.ImportedVersions;
 import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.protocol.model.HeaderVersions;
 import java.io.Closeable;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
@@ -93,10 +96,12 @@ final class JsonLinesFile implements Closeable {
         }
         var items = new ArrayList<VersionedValue>();
         try {
-            JsonLines.parseLines(readBytes(start, findBoundary(nominalEnd)), (key, value, expiry, hashExpiry) -> {
+            JsonLines.parseLines(readBytes(start, findBoundary(nominalEnd)), (key, parsedValue, expiry, hashExpiry) -> {
                 if (hashExpiry != Versioned.NO_EXPIRY) {
                     onHashExpiry.accept(key, hashExpiry);
                 }
+                byte[] value =
+                        PartitionHeader.isHeaderKey(key) ? extendPassedExpiry(parsedValue, baseTimestamp) : parsedValue;
                 var item = new VersionedValue(
                         key,
                         ImportedVersions.createVersion(baseTimestamp, start + items.size(), key, value, expiry),
@@ -110,6 +115,16 @@ final class JsonLinesFile implements Closeable {
             throw new IllegalArgumentException(path + ":" + lineNumber + ": " + e.getMessage(), e);
         }
         return items;
+    }
+
+    /** Makes a header that has expired mask all fields of the import, whose timestamps in another part may exceed its own. */
+    private static byte[] extendPassedExpiry(byte[] headerValue, long baseTimestamp) {
+        long maxTimestamp = baseTimestamp + TIMESTAMP_COUNT;
+        long expiry = PartitionHeader.decodeHeader(new Version(baseTimestamp, 0), headerValue)
+                .expiry();
+        return expiry <= maxTimestamp
+                ? Objects.requireNonNull(PartitionHeader.encodeHeader(maxTimestamp, expiry))
+                : headerValue;
     }
 
     /** Returns by how much the timestamps of this file's versions can exceed their base. */

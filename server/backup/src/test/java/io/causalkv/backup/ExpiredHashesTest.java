@@ -1,17 +1,16 @@
 package io.causalkv.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.causalkv.backup.load.BlockSource;
 import io.causalkv.backup.load.CheckedSource;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
-import io.causalkv.core.PartitionMask;
 import io.causalkv.core.RetainedReceipts;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
-import io.causalkv.core.WriteItem;
 import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.core.wire.OutcomeCodec;
 import io.causalkv.protocol.model.PurgeHold;
@@ -47,13 +46,41 @@ final class ExpiredHashesTest {
     }
 
     @Test
-    void expiredHeaderMasksTheFieldsOfEveryPart() throws IOException {
-        VersionedValue header =
-                filterItems(List.of(createHeader("alice", 1)), 0, 2).getFirst();
+    void sendsExpiredHeaderOnlyForPartsThatCannotKnowItsExpiry() {
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 2));
+        List<VersionedValue> items = List.of(createHeader("alice", PASSED_EXPIRY), createHeader("bob", PASSED_EXPIRY));
+        List<PurgeHold> earlierImports = List.of(PurgeHold.createActive("earlier", "", 1, 2, 2));
+        hashes.observeHashExpiry(items.getFirst().key(), PASSED_EXPIRY);
+        hashes.observeItem(items.getFirst());
+        hashes.checkEarlierImports(earlierImports);
+        hashes.observeItem(items.getLast());
 
-        PartitionMask mask = PartitionMask.computeMask(
-                new WriteItem(header.key(), header.version(), header.value(), header.expiry()), null, 1);
-        assertThat(mask.masksField(new Version(MAX_TIMESTAMP, Long.MAX_VALUE))).isTrue();
+        assertThat(writeItems(hashes, items, MAX_TIMESTAMP)).containsExactly(items.getLast());
+        assertThatIllegalArgumentException().isThrownBy(() -> hashes.checkEarlierImports(earlierImports));
+        hashes.checkEarlierImports(
+                List.of(PurgeHold.createActive("later", "", MAX_TIMESTAMP + 1, MAX_TIMESTAMP + 2, 2)));
+    }
+
+    @Test
+    void omitsFieldsOnceTheExpiryOfTheirHashHasPassed() {
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 1));
+        List<VersionedValue> items =
+                List.of(createField("alice", Versioned.NO_EXPIRY), createHeader("alice", PENDING_EXPIRY));
+        items.forEach(hashes::observeItem);
+
+        assertThat(writeItems(hashes, items, PENDING_EXPIRY - 1)).isEqualTo(items);
+        assertThat(writeItems(hashes, items, PENDING_EXPIRY)).containsExactly(items.getLast());
+    }
+
+    /** A known issue: the header is in the next part. With a fix, the field is omitted. */
+    @Test
+    void isExpectedToFailToOmitFieldOfSplitHashThatExpiresDuringTheImport() {
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 2));
+        VersionedValue field = createField("alice", Versioned.NO_EXPIRY);
+        hashes.observeHashExpiry(field.key(), PENDING_EXPIRY);
+        hashes.observeItem(field);
+
+        assertThat(writeItems(hashes, List.of(field), PENDING_EXPIRY)).containsExactly(field);
     }
 
     @Test
@@ -109,16 +136,21 @@ final class ExpiredHashesTest {
 
     private static List<VersionedValue> filterItems(List<VersionedValue> items, int partIndex, int partCount)
             throws IOException {
-        var hashes =
-                new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, partCount), partCount > 1);
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, partCount));
         hashes.findEmptyHashes(
                 CheckedSource.checkSource(new BlockSource(1, _ -> items), "items", hashes::observeItem, _ -> {}),
                 partIndex);
+        return writeItems(hashes, items, MAX_TIMESTAMP);
+    }
+
+    private static List<VersionedValue> writeItems(ExpiredHashes hashes, List<VersionedValue> items, long timeMicros) {
         var written = new ArrayList<VersionedValue>();
-        hashes.filterWriter((batch, _) -> {
-                    written.addAll(batch);
-                    return CompletableFuture.completedFuture(Map.of());
-                })
+        hashes.filterWriter(
+                        (batch, _) -> {
+                            written.addAll(batch);
+                            return CompletableFuture.completedFuture(Map.of());
+                        },
+                        () -> timeMicros)
                 .writeItems(items, false)
                 .join();
         return written;

@@ -12,18 +12,24 @@ import io.causalkv.backup.file.BackupWriter;
 import io.causalkv.backup.file.Item;
 import io.causalkv.backup.file.Manifest;
 import io.causalkv.backup.file.PartBuilder;
+import io.causalkv.backup.hold.ClusterHolds;
 import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.cluster.LocalCluster;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Locator;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -212,6 +219,46 @@ class RestoreTest {
         assertThat(session.getValue(key).getText()).isEqualTo(VALUE);
         session.deleteValue(key);
         assertThat(session.getValue(key).isFound()).isFalse();
+    }
+
+    /** One hash had expired at the start. The other expires during the restore, and its new one is permanent. */
+    @Test
+    void addsNoExpiredFieldToAHashThatIsCreatedAgain() throws Exception {
+        List<Key> fields = Stream.of("renewed", "permanent")
+                .map(name -> Key.of("carts", null, name, "expired"))
+                .toList();
+        long passedExpiry = 2;
+        long pendingExpiry;
+        try (ClusterHolds holds = createTarget(Progress.IGNORED).connectToHolds()) {
+            pendingExpiry = holds.findTimestampBefore(System.nanoTime()) + 2_000_000;
+        }
+        var backup = new BackupDirectory(directory.resolve("backup"));
+        try (BackupWriter writer = backup.createWriter()) {
+            PartBuilder part = writer.createPart(0, 16 << 20);
+            for (Key field : fields.stream().sorted().toList()) {
+                byte[] header =
+                        PartitionHeader.encodeHeader(0, field.equals(fields.getFirst()) ? passedExpiry : pendingExpiry);
+                part.addItem(new Item(field, new Version(1, 0), new byte[1]));
+                part.addItem(new Item(PartitionHeader.createHeaderKey(field), new Version(1, 1), header));
+            }
+            writer.writeManifest(Manifest.createManifest(
+                    ~cluster.getMap().getClusterId(), 1, List.of(part.finishPart()), Map.of(), List.of()));
+        }
+        Session session = client.openSession();
+        List<Key> newFields = fields.stream()
+                .map(field -> field.withSortKey(new byte[] {'n'}))
+                .toList();
+        Progress recreator = BackupFixtures.runAtPhase("Verifying", () -> {
+            Thread.sleep(Duration.ofSeconds(3));
+            newFields.forEach(field -> session.putText(field, "new"));
+            return session.runTransaction(Transaction.of(new Step.ExpirePartition(
+                    newFields.getFirst().toPartition(), Expiration.ofTimeToLive(Duration.ofHours(1)), true)));
+        });
+
+        new BackupRestorer(createTarget(recreator)).restoreBackup(backup, false);
+
+        assertThat(session.getValues(fields)).noneMatch(ReadResult::isFound);
+        assertThat(session.getValues(newFields)).allMatch(ReadResult::isFound);
     }
 
     private void restoreBackup(BackupDirectory backup, boolean resume) throws IOException {

@@ -44,7 +44,9 @@ public final class ImportedHashes {
     private static final int EXPIRY_MARGIN_READ_WAITS = 3;
 
     private static final String EMPTIED_REASON = "its expiry ended before the import had brought all of its fields";
-    private static final String CHANGED_REASON = "all of its fields have changed, so it may have been empty";
+
+    /** The reason of a refusal for a hash without a witness. */
+    public static final String CHANGED_REASON = "all of its fields have changed, so it may have been empty";
 
     private final LocalNode node;
     private final BiConsumer<Request, Consumer<Reply>> readService;

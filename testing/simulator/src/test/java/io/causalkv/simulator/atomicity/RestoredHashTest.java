@@ -74,6 +74,15 @@ final class RestoredHashTest {
         assertThat(hash.readHash(1, hash.putFields(1, Context.EMPTY, "later"))).containsExactly("later");
     }
 
+    /** A known issue: a hold from feature level 5 names no keyspace, even if it is for another one. With a fix, the put succeeds. */
+    @Test
+    void isExpectedToFailToAcceptFieldsBesideKeyspaceRestoreFromLevel5() {
+        mergeHold(PurgeHold.createIngestion("backup", "", getTime()));
+        hash.cluster.runFor(SECOND);
+
+        assertRefusal(hash.cluster.sendRequest(0, createPut(Context.EMPTY, false)), ErrorCode.REPLICA_BEHIND);
+    }
+
     private Request createPut(Context context, boolean isTransaction) {
         return isTransaction
                 ? new Request.Transact(0, Transaction.of(new Step.Add(toField("later"), 1)), context)

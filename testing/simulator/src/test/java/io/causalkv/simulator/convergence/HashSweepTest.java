@@ -14,6 +14,8 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
@@ -75,6 +77,25 @@ final class HashSweepTest {
                 .containsExactly(expiry);
         hash.cluster.runFor(3 * PURGE_MICROS);
         assertStoredKeys();
+    }
+
+    @Test
+    void removesUnconfirmedExpiryOfCancelledImport() {
+        Context context = hash.putFields(1, Context.EMPTY, "a");
+        var version = new Version(getTime() + 1, 7);
+        List<WriteItem> rows = List.of(
+                new WriteItem(
+                        HEADER_KEY,
+                        version,
+                        PartitionHeader.encodeHeader(0, PartitionHeader.UNCONFIRMED_EXPIRY),
+                        Versioned.NO_EXPIRY),
+                new WriteItem(TIMER_KEY, version, new byte[0], getTime() + SECOND));
+        hash.cluster.sendWrite(1, new Request.Write(0, rows, context, false));
+
+        SimulatedSweeper.startSweeps(hash.cluster);
+        hash.cluster.runFor(3 * PURGE_MICROS);
+
+        assertStoredKeys(toField("a"));
     }
 
     @Test
