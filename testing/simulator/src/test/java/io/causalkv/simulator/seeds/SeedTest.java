@@ -137,6 +137,12 @@ class SeedTest {
                 .isEqualTo(SeedRunner.runSeeds(1000, 10, 1, seed -> runSeed(seed, Trace.NONE), _ -> {}));
     }
 
+    /** See journal/bugs/gap_awaits_deferred_rows.md. */
+    @Test
+    void closesAGapWhoseOriginHasDeferredRows() {
+        assertThat(runSeed(910341, Trace.NONE).error()).isNull();
+    }
+
     private static boolean isWriteAboveCap(SimulationReport.FailedSeed failed) {
         return (failed.kind() == Violation.Kind.NOT_VISIBLE && failed.message().contains("exceedsCap=true"))
                 || (failed.kind() == Violation.Kind.UNAVAILABLE
