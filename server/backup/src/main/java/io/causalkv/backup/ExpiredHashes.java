@@ -41,9 +41,9 @@ final class ExpiredHashes {
     private boolean hasExpiredHeader;
     private volatile boolean declaresExpiries;
 
-    ExpiredHashes(PurgeHold hold) {
+    ExpiredHashes(PurgeHold hold, boolean isNewHold) {
         this.hold = hold;
-        expiringHashes = new ExpiringHashes(hold.maxTimestamp());
+        expiringHashes = new ExpiringHashes(hold.maxTimestamp(), isNewHold && hold.partCount() == 1);
         emptyHashes = new EmptyHashes(hold);
     }
 
@@ -56,9 +56,12 @@ final class ExpiredHashes {
         if (!PartitionHeader.isHeaderKey(item.key())) {
             return;
         }
+        // The header of a split hash needs this part's fields as witnesses, or it would not mask those of the previous
+        // part.
+        boolean mayBeSplit = hold.partCount() > 1 && item.key().toPartition().equals(firstPartition);
         expiringHashes.recordExpiry(
                 item.key().toPartition(),
-                isExpiredHeader(item)
+                isExpiredHeader(item) || mayBeSplit
                         ? Versioned.NO_EXPIRY
                         : PartitionHeader.decodeHeader(item.version(), item.value())
                                 .expiry());

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.causalkv.backup.load.BlockSource;
 import io.causalkv.backup.load.CheckedSource;
+import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.VersionedValue;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.RetainedReceipts;
@@ -14,6 +16,7 @@ import io.causalkv.core.Versioned;
 import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.core.wire.OutcomeCodec;
 import io.causalkv.protocol.model.PurgeHold;
+import io.causalkv.protocol.write.ImportedHashes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +50,7 @@ final class ExpiredHashesTest {
 
     @Test
     void sendsExpiredHeaderOnlyForPartsThatCannotKnowItsExpiry() {
-        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 2));
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 2), true);
         List<VersionedValue> items = List.of(createHeader("alice", PASSED_EXPIRY), createHeader("bob", PASSED_EXPIRY));
         List<PurgeHold> earlierImports = List.of(PurgeHold.createActive("earlier", "", 1, 2, 2));
         hashes.observeHashExpiry(items.getFirst().key(), PASSED_EXPIRY);
@@ -63,19 +66,57 @@ final class ExpiredHashesTest {
 
     @Test
     void omitsFieldsOnceTheExpiryOfTheirHashHasPassed() {
-        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 1));
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 1), true);
+        List<VersionedValue> items =
+                List.of(createField("alice", Versioned.NO_EXPIRY), createHeader("alice", PENDING_EXPIRY));
+        items.forEach(hashes::observeItem);
+
+        assertThat(writeItems(hashes, items, PENDING_EXPIRY)).containsExactly(items.getLast());
+    }
+
+    @Test
+    void sendsAllFieldsOfAHashWhoseFirstOnePrecedesItsExpiry() {
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 1), true);
         List<VersionedValue> items =
                 List.of(createField("alice", Versioned.NO_EXPIRY), createHeader("alice", PENDING_EXPIRY));
         items.forEach(hashes::observeItem);
 
         assertThat(writeItems(hashes, items, PENDING_EXPIRY - 1)).isEqualTo(items);
-        assertThat(writeItems(hashes, items, PENDING_EXPIRY)).containsExactly(items.getLast());
+        assertThat(writeItems(hashes, items, PENDING_EXPIRY)).isEqualTo(items);
+    }
+
+    @Test
+    void sendsTheFieldsOfAHashThatMayBeginInThePreviousPart() {
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 2), true);
+        List<VersionedValue> items =
+                List.of(createField("alice", Versioned.NO_EXPIRY), createHeader("alice", PENDING_EXPIRY));
+        items.forEach(hashes::observeItem);
+
+        assertThat(writeItems(hashes, items, PENDING_EXPIRY)).isEqualTo(items);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,1,0", "false,1,1", "true,2,1"})
+    void reportsARefusedExpiryIfAnotherRunMayHaveWrittenFields(boolean isNewHold, int partCount, int expectedCount) {
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, partCount), isNewHold);
+        List<VersionedValue> items =
+                List.of(createField("alice", Versioned.NO_EXPIRY), createHeader("alice", PENDING_EXPIRY));
+        hashes.observeItem(createField("aaron", Versioned.NO_EXPIRY));
+        items.forEach(hashes::observeItem);
+        var refusal = new Failure(ErrorCode.WRITE_CONFLICT, ImportedHashes.CHANGED_REASON);
+
+        Map<Integer, Failure> failures = hashes.filterWriter(
+                        (_, _) -> CompletableFuture.completedFuture(Map.of(0, refusal)), () -> PENDING_EXPIRY)
+                .writeItems(items, false)
+                .join();
+
+        assertThat(failures).hasSize(expectedCount);
     }
 
     /** A known issue: the header is in the next part. With a fix, the field is omitted. */
     @Test
     void isExpectedToFailToOmitFieldOfSplitHashThatExpiresDuringTheImport() {
-        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 2));
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 2), true);
         VersionedValue field = createField("alice", Versioned.NO_EXPIRY);
         hashes.observeHashExpiry(field.key(), PENDING_EXPIRY);
         hashes.observeItem(field);
@@ -136,7 +177,7 @@ final class ExpiredHashesTest {
 
     private static List<VersionedValue> filterItems(List<VersionedValue> items, int partIndex, int partCount)
             throws IOException {
-        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, partCount));
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, partCount), true);
         hashes.findEmptyHashes(
                 CheckedSource.checkSource(new BlockSource(1, _ -> items), "items", hashes::observeItem, _ -> {}),
                 partIndex);

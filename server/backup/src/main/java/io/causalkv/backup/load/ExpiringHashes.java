@@ -13,26 +13,36 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Omits the fields of a hash whose expiry has passed when they are due to be sent. The header could not mask them, because it loses to the
- * EXPIRE of a session that has created the hash again. It is still sent, for the fields that were sent earlier.
+ * Omits the fields of a hash whose expiry has passed when the first is due to be sent. The header could not mask them, because it loses to the
+ * EXPIRE of a session that has created the hash again. It is still sent, for the fields of other runs.
  */
 public final class ExpiringHashes {
     /** Bounds the memory for expiries after the start. The earliest ones stay. */
     private static final int MAX_PENDING_COUNT = 500_000;
 
+    /** Replaces the expiry of a hash whose fields are omitted. */
+    private static final long OMITTED = Long.MIN_VALUE;
+
     private record HashExpiry(long expiry, Key partition) {}
 
     private final long startTimestamp;
-    private final Map<Key, Long> expiriesByPartition = new HashMap<>();
+    private final boolean isFirstWriter;
+
+    /** A hash is removed once a field of it is sent, because a session may then extend its expiry. */
+    private final Map<Key, Long> expiriesByPartition = new ConcurrentHashMap<>();
+
     private final TreeSet<HashExpiry> pendingExpiries =
             new TreeSet<>(Comparator.comparingLong(HashExpiry::expiry).thenComparing(HashExpiry::partition));
 
-    public ExpiringHashes(long startTimestamp) {
+    /** {@code isFirstWriter} if no earlier run and no other part can have written fields of the source. */
+    public ExpiringHashes(long startTimestamp, boolean isFirstWriter) {
         this.startTimestamp = startTimestamp;
+        this.isFirstWriter = isFirstWriter;
     }
 
     /** Must get the headers in the order of the source, before any item is written. */
@@ -68,8 +78,7 @@ public final class ExpiringHashes {
                         var remaining = new HashMap<Integer, Failure>();
                         failures.forEach((position, failure) -> {
                             int index = indexes.get(position);
-                            if (!lacksWitness(failure)
-                                    || !hasExpired(items.get(index).key(), timeMicros)) {
+                            if (!isHarmless(items.get(index), failure)) {
                                 remaining.put(index, failure);
                             }
                         });
@@ -78,19 +87,21 @@ public final class ExpiringHashes {
         };
     }
 
-    /** The hash then has no field of the source, which its header would have to mask. */
-    private static boolean lacksWitness(Failure failure) {
-        return failure.code() == ErrorCode.WRITE_CONFLICT && failure.message().contains(ImportedHashes.CHANGED_REASON);
+    /** Returns whether a header was refused for a hash that has no field of the source, so that it has nothing to mask. */
+    private boolean isHarmless(VersionedValue item, Failure failure) {
+        return isFirstWriter
+                && failure.code() == ErrorCode.WRITE_CONFLICT
+                && failure.message().contains(ImportedHashes.CHANGED_REASON)
+                && expiriesByPartition.getOrDefault(item.key().toPartition(), Versioned.NO_EXPIRY) == OMITTED;
     }
 
-    /** A receipt outlasts its hash. */
+    /** The first field of a hash decides for all. A receipt outlasts its hash. */
     private boolean isExpiredField(VersionedValue item, long timeMicros) {
         return PartitionHeader.isFieldKey(item.key())
-                && hasExpired(item.key(), timeMicros)
-                && !RetainedReceipts.mustRetain(item.key(), item.value());
-    }
-
-    private boolean hasExpired(Key key, long timeMicros) {
-        return expiriesByPartition.getOrDefault(key.toPartition(), Versioned.NO_EXPIRY) <= timeMicros;
+                && !RetainedReceipts.mustRetain(item.key(), item.value())
+                && expiriesByPartition.computeIfPresent(
+                                item.key().toPartition(),
+                                (_, expiry) -> expiry <= timeMicros ? Long.valueOf(OMITTED) : null)
+                        != null;
     }
 }
