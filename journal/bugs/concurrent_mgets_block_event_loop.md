@@ -56,3 +56,5 @@ No test shows these, since each is a time.
 
 **A bug in the fix,** found by an independent tester (a model): each wait for a large command's turn restarted the stall timeout, so a command that arrived slowly kept its memory without a limit.
 That wait is now only left out of the time (`LargeCommandTest.closesAConnectionWhoseLargeCommandIsIncompleteAtTheStallTimeout`, which fails without it).
+
+**A second one,** by the same tester: each large command inside `MULTI` waited a round of large turns, so a block that had fully arrived was closed at the stall timeout. Those commands are now queued at once (the same class's test with `followsBlock`).

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the order in which a node serves large and small commands, by the counts that INFO reports. */
 @Tag("process")
@@ -37,9 +39,13 @@ class LargeCommandTest {
         cluster.close();
     }
 
-    /** During the pause, all commands arrive before the node reads any. Each fits the first read of its socket. */
-    @Test
-    void servesASmallCommandBeforeMostOfTheLargeOnesThatPrecedeIt() throws Exception {
+    /**
+     * During the pause, all commands arrive before the node reads any. Each fits the first read of its socket. A large command that is only
+     * queued must not wait either, since its block has a timeout.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesASmallCommandBeforeMostOfTheLargeOnesThatPrecedeIt(boolean followsBlock) throws Exception {
         String command = RawClient.encodeCommand(("MGET" + " k".repeat(250)).split(" ", -1));
         var clients = new ArrayList<RawClient>();
         try (var observer = new RawClient(port)) {
@@ -47,14 +53,23 @@ class LargeCommandTest {
                 clients.add(new RawClient(port));
                 assertThat(clients.getLast().runLine("SESSION RESET")).isEqualTo("+OK");
             }
+            int initialCount = listCallCounts(observer.runLine("INFO commandstats"), "mget").stream()
+                    .findFirst()
+                    .orElse(0);
             cluster.injectFaults(List.of(Fault.of(FaultAction.PAUSE, "node:a/0")));
             for (RawClient client : clients) {
                 client.sendText(command);
             }
-            observer.sendText("INFO commandstats\r\n");
+            String block = "MULTI\r\nHSET h" + " f v".repeat(40) + "\r\nDISCARD\r\n";
+            observer.sendText((followsBlock ? block : "") + "INFO commandstats\r\n");
             cluster.healAll();
 
-            assertThat(listCallCounts(observer.readReply(), "mget")).allMatch(count -> count < CONNECTION_COUNT / 4);
+            if (followsBlock) {
+                assertThat(List.of(observer.readReply(), observer.readReply(), observer.readReply()))
+                        .containsExactly("+OK", "+QUEUED", "+OK");
+            }
+            assertThat(listCallCounts(observer.readReply(), "mget"))
+                    .allMatch(count -> count - initialCount < CONNECTION_COUNT / 4);
             for (RawClient client : clients) {
                 assertThat(client.readReply()).startsWith("[");
             }
