@@ -522,3 +522,16 @@ All scripts passed at 1c63d000:
 
 **Not judged:** the 12 sites of the reference topology, several nodes at a site from the start, and separate machines; the Node package, the web middleware and the feed through Java under faults;
 images, clones and memory snapshots; rolling upgrades; latency; leaks; data larger than memory; a torn 4 KiB block; any S3 server but SeaweedFS.
+
+## The audit of 0.5.0
+
+`bin/audit --seed 50001 --minutes 12 --aot-cache` ran once at 95087ce6, on the reference topology and a host with a load average of 20 to 40. It reached 25 scenarios, with 2,931,895 plain reads and writes and 41,686 transactions.
+It had no lost write, wrong answer or crash, and the slowest convergence took 7.6 s. **It failed on refusals,** which were matched to known issues by their messages, and not traced.
+
+| scenario | violations | known issue |
+| --- | --- | --- |
+| `ROLLING_OUTAGE`: one group returned from a power loss while another was down, and a further site then paused | 32 writes and 12 reads without a token | [a rebooted site](bugs/rebooted_site_refuses_session.md) |
+| `WIPE`, within a minute of a rolled-back disk and a power loss at two other sites | one read with `DATA_LOST` | [a refusal without a loss](bugs/l2_image_and_wipe.md#refusals-without-a-loss) |
+
+Independent testers (models) also checked histories of their own under faults, without a violation: 1.76 million operations at 354e3515, and five runs with 516,000 at cb9486c9 to 95087ce6, three of them on 12 sites.
+One ran 55 minutes of mixed load with no leak of heap, threads or descriptors. A rolling upgrade from 0.4.0 under load and random faults passed at 7946059e.
