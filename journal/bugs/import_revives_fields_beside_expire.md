@@ -17,6 +17,9 @@ Another independent tester (a model) found three bugs in the first version. `Exp
 
 ## What remains
 
+A field that its shard has refused counts as sent, so a later pass repeats it after the expiry. A third tester (a model) found that in the rule that the first field decides: 7 of 40 hashes gained the expired field after an outage of 16 s
+(`isExpectedToFailToOmitARefusedFieldThatIsRepeatedAfterItsExpiry`). Keeping the expiry while every attempt was definitely refused is left to try.
+
 By reading, a hash stays partial if an import is interrupted inside it, a session extends its expiry, and the file's expiry passes before the import continues. That has no test.
 
 The command sends the fields if it does not know that the expiry has passed: the hash is split among parts or is the first of one (`ExpiredHashesTest.isExpectedToFailToOmitFieldOfSplitHashThatExpiresDuringTheImport`),

@@ -85,6 +85,21 @@ final class ExpiredHashesTest {
         assertThat(writeItems(hashes, items, PENDING_EXPIRY)).isEqualTo(items);
     }
 
+    /** A known issue: a refused field counts as sent. With a fix, its repetition is omitted. */
+    @Test
+    void isExpectedToFailToOmitARefusedFieldThatIsRepeatedAfterItsExpiry() {
+        var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 1), true);
+        List<VersionedValue> fields = List.of(createField("alice", Versioned.NO_EXPIRY));
+        fields.forEach(hashes::observeItem);
+        hashes.observeItem(createHeader("alice", PENDING_EXPIRY));
+        var refusal = new Failure(ErrorCode.NOT_ENOUGH_REPLICAS, "the shard is unwritable");
+        hashes.filterWriter((_, _) -> CompletableFuture.completedFuture(Map.of(0, refusal)), () -> PENDING_EXPIRY - 1)
+                .writeItems(fields, false)
+                .join();
+
+        assertThat(writeItems(hashes, fields, PENDING_EXPIRY)).isEqualTo(fields);
+    }
+
     @Test
     void sendsTheFieldsOfAHashThatMayBeginInThePreviousPart() {
         var hashes = new ExpiredHashes(PurgeHold.createActive("carts", "", 10, MAX_TIMESTAMP, 2), true);
